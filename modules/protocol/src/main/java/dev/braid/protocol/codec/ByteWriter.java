@@ -74,7 +74,7 @@ public final class ByteWriter {
     return bytes(value.bytes(), value.from(), value.length());
   }
 
-  private ByteWriter bytes(byte[] source, int from, int length) {
+  public ByteWriter bytes(byte[] source, int from, int length) {
     varint(length);
     if (length < LOAN_BYTES) {
       return raw(source, from, length);
@@ -114,10 +114,18 @@ public final class ByteWriter {
     if (loans == null) {
       return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     }
-    byte[] whole = new byte[size()];
+    return copyInto(new byte[size()], 0);
+  }
+
+  /** As {@link #finish}, but behind a header. */
+  public byte[] finishBehind(byte[] header) {
+    return copyInto(Arrays.copyOf(header, header.length + size()), header.length);
+  }
+
+  private byte[] copyInto(byte[] whole, int at) {
     int from = 0;
-    int to = 0;
-    for (Loan loan : loans) {
+    int to = at;
+    for (Loan loan : loans == null ? List.<Loan>of() : loans) {
       System.arraycopy(bytes, from, whole, to, loan.at - from);
       to += loan.at - from;
       System.arraycopy(loan.source, loan.from, whole, to, loan.length);

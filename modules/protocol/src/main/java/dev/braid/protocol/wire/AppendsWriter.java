@@ -1,7 +1,7 @@
 package dev.braid.protocol.wire;
 
-import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.Tag;
 
 /**
  * Writes {@link Request.Appends} frames, one after another. An append leaves out what it has in
@@ -22,14 +22,15 @@ public final class AppendsWriter {
   /** Only a frame of one append is larger. A node works on a frame without a pause. */
   private static final int FRAME_BYTES = 64 << 10;
 
-  private static final int FIRST_BYTES = 64;
+  private static final int FIRST_BYTES = 128;
+
+  private static final int TAG = Request.Appends.class.getAnnotation(Tag.class).value();
 
   private final int topic;
 
   /** Null between frames, so that an idle producer holds no buffer. */
   private ByteWriter out;
 
-  private int lastSize;
   private int count;
   private long lane;
   private long next;
@@ -57,7 +58,8 @@ public final class AppendsWriter {
   }
 
   /**
-   * Copies a record into the frame. {@link AppendsReader} says what each field means.
+   * Adds a record, which must not change until the frame is finished. {@link AppendsReader} says
+   * what each field means.
    *
    * @param numbering null unless the producer is named
    */
@@ -82,7 +84,7 @@ public final class AppendsWriter {
             || round != this.round
             || delayMillis != this.delayMillis;
     if (isEmpty()) {
-      out = new ByteWriter(Math.max(lastSize, length + FIRST_BYTES)).varint(topic);
+      out = new ByteWriter(FIRST_BYTES).varint(topic);
     }
     out.int8(
         (isNewRun ? NEW_RUN : 0)
@@ -100,7 +102,7 @@ public final class AppendsWriter {
       out.varint(numbering.range().start()).varint(numbering.range().end());
       out.varint(numbering.memoryMillis());
     }
-    out.int32(digest).varint(length).raw(source, from, length);
+    out.int32(digest).bytes(source, from, length);
     count++;
     this.lane = lane;
     this.next = sequence + 1;
@@ -113,16 +115,20 @@ public final class AppendsWriter {
 
   /** The whole frame, which must not be empty. The next append begins another. */
   public byte[] finish() {
-    return Request.CODEC.encode(finishRequest());
+    ByteWriter body = takeBody();
+    return body.finishBehind(new ByteWriter(Long.BYTES).int8(TAG).varint(body.size()).finish());
   }
 
   /** As {@link #finish}, but not yet encoded. */
   public Request.Appends finishRequest() {
-    ByteSlice body = out.slice();
-    lastSize = Math.min(body.length(), FRAME_BYTES);
+    return new Request.Appends(takeBody().slice());
+  }
+
+  private ByteWriter takeBody() {
+    ByteWriter body = out;
     out = null;
     count = 0;
     stampMillis = 0;
-    return new Request.Appends(body);
+    return body;
   }
 }
