@@ -80,6 +80,12 @@ final class SimConnection implements Connection {
 
   @Override
   public void send(byte[] frame) {
+    network
+        .partsOf(new SimNetwork.Frame(owner.machine(), remote, number, frame))
+        .forEach(this::sendPart);
+  }
+
+  private void sendPart(byte[] frame) {
     if (closed) {
       return;
     }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /**
@@ -36,6 +37,7 @@ public final class SimNetwork {
   private final Dice dice;
   private final Map<Address, Machine> machines = new LinkedHashMap<>();
   private ToIntFunction<Frame> eventsInFrame = frame -> 1;
+  private Function<Frame, List<byte[]>> partsOfFrame = frame -> List.of(frame.bytes());
   private final List<BitSet> cuts = new ArrayList<>();
   private final Map<Machine, Impairment> impairments = new LinkedHashMap<>();
   private final List<BiPredicate<Machine, Machine>> blocks = new ArrayList<>();
@@ -257,6 +259,15 @@ public final class SimNetwork {
 
   public int eventsIn(Frame frame) {
     return eventsInFrame.applyAsInt(frame);
+  }
+
+  /** From now on, each frame travels as the frames that this makes of it. */
+  public void divideFramesBy(Function<Frame, List<byte[]>> parts) {
+    partsOfFrame = parts;
+  }
+
+  List<byte[]> partsOf(Frame frame) {
+    return partsOfFrame.apply(frame);
   }
 
   long showTaps(Frame frame) {

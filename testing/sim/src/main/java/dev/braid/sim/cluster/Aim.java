@@ -2,11 +2,14 @@ package dev.braid.sim.cluster;
 
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.wire.AppendsReader;
+import dev.braid.protocol.wire.AppendsWriter;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimNetwork.Frame;
 import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -40,6 +43,41 @@ public final class Aim {
           }
           return false;
         });
+  }
+
+  /** Gives each append a frame to itself, so that a fault can come between any two. */
+  public void betweenAppends() {
+    world
+        .network()
+        .divideFramesBy(
+            frame ->
+                isClient.test(frame.from())
+                        && Request.CODEC.decode(frame.bytes()) instanceof Request.Appends appends
+                    ? singly(appends.reader())
+                    : List.of(frame.bytes()));
+  }
+
+  private static List<byte[]> singly(AppendsReader it) {
+    List<byte[]> frames = new ArrayList<>();
+    while (it.next()) {
+      frames.add(
+          new AppendsWriter(it.topic())
+              .add(
+                  it.lane(),
+                  it.sequence(),
+                  it.floor(),
+                  it.digest(),
+                  it.stampMillis(),
+                  it.round(),
+                  it.resent(),
+                  it.delayMillis(),
+                  it.numbering(),
+                  it.bytes(),
+                  it.recordAt(),
+                  it.recordLength())
+              .finish());
+    }
+    return frames;
   }
 
   /** At a reply that a node sends to a client. */

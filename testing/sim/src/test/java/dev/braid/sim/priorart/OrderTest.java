@@ -37,6 +37,7 @@ class OrderTest extends Stage {
 
   @Test
   void childrenAreSealedUnderTheirResendsThreeLevelsDeep() {
+    cluster.aim().betweenAppends();
     hire(2, 0);
     admin.split(root.id(), 2);
     for (int level = 0; level < 3; level++) {

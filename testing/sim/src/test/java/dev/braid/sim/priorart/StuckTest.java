@@ -67,6 +67,7 @@ class StuckTest extends Stage {
   @Test
   void aProducerSleepsThroughAHundredSeals() {
     hire(1, 0);
+    cluster.aim().betweenAppends();
     Trap inFlight = atAppendTo(root).skipping(4).then(frame -> frame.from().pause());
     send(KEY, 10);
     cluster.await("it sleeps", inFlight::hasSprung);
