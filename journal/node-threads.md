@@ -1,5 +1,7 @@
 # A node's threads
 
+The loop now [works its own sockets](loop-sockets.md). This page has the design before that.
+
 **The problem.** Producers cannot batch, so a node meets one packet a message, from thousands of sockets. The
 broker is one thread, and a peer's frame must not wait behind those packets.
 

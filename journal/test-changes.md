@@ -942,3 +942,10 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | `LostChangeTest.soDoPlacements`, `andTheirOtherLogsGoOn`; `NewerThanTheBackupTest.nodesWhoseAdmissions…` | **Stricter:** their marks are gone | [Their bugs are fixed](lost-lineage.md) |
 | `LostChangeTest.aSealThatItsOwnLogHasLostStopsOnly…` | It is now `aLogCommitsAgainASealThatItHasLostToo`, and requires the seal | It required the refusal that was the bug |
 | `LostChangeTest.aLogThatReopensWithItsEarlierMembersDoesNotGoUnnoticed`, `log-reopens-without-a-node.sh` | They require that the node runs on and that health names the export, where they required that it stops and names it. The test also restarts the cluster. The script still requires every message once | The same |
+
+## The loop works its own sockets
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `PrincipalQueuesTest`, `FramingFuzzTest` | They call the new signatures, with the same loads and assertions | [A queue holds sockets](loop-sockets.md), and `FrameReader` is no longer a channel's handler |
+| `NetworkTest.orderHoldsWhileConnectionsMoveToTheLoop` | It is now `…AreExpedited`, with the same body | No socket moves |

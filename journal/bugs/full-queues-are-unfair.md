@@ -14,14 +14,13 @@ A principal's socket is paused only after it has been read, and hundreds may be 
 
 ## Fix
 
-The I/O threads ask before each read whether the socket's principal has room (`ReadGate`, after d4f5477). A frame counts against its principal from the time that it is read. A principal has no room with 4 MiB waiting, or half of what the queues have free, so one that holds little is always read. Its sockets are then resumed in turn (`WaitingSockets`).
+A principal's queue holds its sockets that are ready, and not their frames. The loop reads a socket only in its principal's turn, so a flood waits in the kernel, and there is no queue to fill ([more](../loop-sockets.md)).
 
-At first, what was free left out other principals' frames on their way to the loop. So 64 that flooded a stalled loop still filled the queues, and a request waited for 1,458 of theirs. Those frames now count, and it waits for 5.
-A principal that holds nothing is read even then, so a request may wait for one read, or the end of one frame, of each other principal. That is its fair turn.
+The first fix had the I/O threads ask before each read whether the principal had room. At first that left out other principals' frames on their way to the loop, so 64 that flooded a stalled loop still filled the queues, and a request waited for 1,458 of theirs.
 
 ## Cost
 
-With credentials, four atomic additions for each request. Not timed. If a client closes a socket that is waiting, its unread requests are dropped, as if the network had lost them.
+None that we know of.
 
 ## Test
 

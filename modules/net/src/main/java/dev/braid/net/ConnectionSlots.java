@@ -27,9 +27,16 @@ import java.util.concurrent.TimeUnit;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 public final class ConnectionSlots {
   private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final Comparator<Map<Channel, Long>> LARGEST_THEN_OLDEST =
-      Comparator.<Map<Channel, Long>>comparingInt(Map::size)
-          .thenComparingLong(sockets -> -sockets.values().iterator().next());
+  private static final Comparator<Map<Channel, Seat>> LARGEST_THEN_OLDEST =
+      Comparator.<Map<Channel, Seat>>comparingInt(Map::size)
+          .thenComparingLong(sockets -> -sockets.values().iterator().next().takenAt);
+
+  /** Closes a socket that has lost its slot, on whichever thread has it. */
+  interface Closer {
+    void close(Runnable onClosed);
+  }
+
+  private record Seat(long takenAt, Closer closer) {}
 
   private final int slots;
   private final long chanceNanos;
@@ -37,7 +44,7 @@ public final class ConnectionSlots {
   private final ScheduledExecutorService sweeper;
 
   /** For each address, when each of its sockets came, oldest first. */
-  private final Map<InetAddress, Map<Channel, Long>> seated = new HashMap<>();
+  private final Map<InetAddress, Map<Channel, Seat>> seated = new HashMap<>();
 
   private int count;
   private boolean sweepDue;
@@ -56,20 +63,31 @@ public final class ConnectionSlots {
   }
 
   /** False if it is turned away. Otherwise it must {@link #leave}, at the latest when it closes. */
-  public synchronized boolean seat(Channel socket) {
+  public boolean seat(Channel socket) {
+    return seat(
+        socket,
+        onClosed -> {
+          socket.closeFuture().addListener(closed -> onClosed.run());
+          socket.close();
+        });
+  }
+
+  synchronized boolean seat(Channel socket, Closer closer) {
     InetAddress from = addressOf(socket);
     long now = nanos();
     if (count >= slots) {
-      Map<Channel, Long> crowd = Collections.max(seated.values(), LARGEST_THEN_OLDEST);
-      Map.Entry<Channel, Long> oldest = crowd.entrySet().iterator().next();
+      Map<Channel, Seat> crowd = Collections.max(seated.values(), LARGEST_THEN_OLDEST);
+      Map.Entry<Channel, Seat> oldest = crowd.entrySet().iterator().next();
       boolean isOwn = seated.getOrDefault(from, Map.of()).size() >= crowd.size();
       int mostClosing = isOwn ? slots / 4 : slots / 2; // A crowd cannot use them all up.
-      if (closing >= mostClosing || (isOwn && now - oldest.getValue() < chanceNanos)) {
+      if (closing >= mostClosing || (isOwn && now - oldest.getValue().takenAt < chanceNanos)) {
         return false;
       }
       evict(oldest.getKey());
     }
-    seated.computeIfAbsent(from, address -> new LinkedHashMap<>()).put(socket, now);
+    seated
+        .computeIfAbsent(from, address -> new LinkedHashMap<>())
+        .put(socket, new Seat(now, closer));
     count++;
     sweepSoon();
     return true;
@@ -78,7 +96,7 @@ public final class ConnectionSlots {
   /** False if it has no slot. */
   public synchronized boolean leave(Channel socket) {
     InetAddress from = addressOf(socket);
-    Map<Channel, Long> sockets = seated.get(from);
+    Map<Channel, Seat> sockets = seated.get(from);
     if (sockets == null || sockets.remove(socket) == null) {
       return false;
     }
@@ -111,9 +129,9 @@ public final class ConnectionSlots {
   private synchronized void sweep() {
     long now = nanos();
     List<Channel> overdue = new ArrayList<>();
-    for (Map<Channel, Long> sockets : seated.values()) {
+    for (Map<Channel, Seat> sockets : seated.values()) {
       sockets.entrySet().stream()
-          .takeWhile(each -> now - each.getValue() > stayNanos)
+          .takeWhile(each -> now - each.getValue().takenAt > stayNanos)
           .forEach(each -> overdue.add(each.getKey()));
     }
     overdue.forEach(this::evict);
@@ -123,10 +141,11 @@ public final class ConnectionSlots {
   }
 
   private void evict(Channel socket) {
-    leave(socket);
-    closing++;
-    socket.closeFuture().addListener(closed -> onEvicted());
-    socket.close();
+    Seat seat = seated.getOrDefault(addressOf(socket), Map.of()).get(socket);
+    if (leave(socket)) {
+      closing++;
+      seat.closer.close(this::onEvicted);
+    }
   }
 
   private synchronized void onEvicted() {

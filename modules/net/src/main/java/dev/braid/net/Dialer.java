@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
+import java.net.SocketAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.List;
@@ -45,8 +46,7 @@ final class Dialer implements Network {
             .disableResolver()
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-            .option(ChannelOption.RECVBUF_ALLOCATOR, Transport.READS);
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS);
   }
 
   @Override
@@ -56,7 +56,7 @@ final class Dialer implements Network {
         Lookups.of(address.bareHost())
             .whenComplete(
                 (found, failure) ->
-                    later(
+                    loop.later(
                         failure != null
                             ? () -> fail(address, connection, failure)
                             : () -> dial(address, found, connection)));
@@ -67,7 +67,7 @@ final class Dialer implements Network {
     if (tls.isPresent()) {
       CompletableFuture<Boolean> shaken = connection.awaitHandshake();
       limiters
-          .computeIfAbsent(address, unused -> new HandshakeLimiter(this::later))
+          .computeIfAbsent(address, unused -> new HandshakeLimiter(loop::later))
           .enter(() -> dialTls(address, found, connection, shaken), shaken);
       return;
     }
@@ -77,8 +77,8 @@ final class Dialer implements Network {
         connection,
         socket -> {
           UNREACHABLE.onReached(address);
-          socket.pipeline().addLast(new FrameReader(connection));
-          connection.attach(socket);
+          SocketAddress to = socket.remoteAddress();
+          Takeover.start(socket, stream -> connection.attach(stream, to, null));
         });
   }
 
@@ -93,11 +93,7 @@ final class Dialer implements Network {
             address,
             found,
             connection,
-            socket -> {
-              socket.closeFuture().addListener(closed -> later(connection::onClosed));
-              socket.pipeline().addLast(handshake, new FrameReader(connection));
-              socket.pipeline().addFirst(tls.get().dial(address));
-            });
+            socket -> socket.pipeline().addLast(handshake).addFirst(tls.get().dial(address)));
     shaken.thenAccept(
         inTime -> {
           if (inTime) {
@@ -118,9 +114,10 @@ final class Dialer implements Network {
           if (done.isSuccess()) {
             Channel socket = opened.getNow();
             machineNumber = MachineNumber.of(socket.localAddress(), socket.remoteAddress());
+            socket.closeFuture().addListener(closed -> loop.later(connection::onClosed));
             use.accept(socket);
           } else if (!done.isCancelled()) {
-            later(() -> fail(address, connection, done.cause()));
+            loop.later(() -> fail(address, connection, done.cause()));
           }
         });
   }
@@ -140,12 +137,6 @@ final class Dialer implements Network {
   private static void report(Address address, String why) {
     if (UNREACHABLE.onFailed(address, System.nanoTime())) {
       LOG.warn("cannot reach {}: {}", address, why);
-    }
-  }
-
-  private void later(Runnable task) {
-    if (!loop.thread.isShuttingDown()) {
-      loop.execute(task);
     }
   }
 }

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 
@@ -40,9 +41,11 @@ final class Handshake extends ChannelInboundHandlerAdapter {
       exceptionCaught(context, ended.cause());
     } else if (Tls.peerName(context.channel()).filter(Identities::isNode).isPresent()) {
       trusted = true;
-      connection.attach(context.channel());
+      SocketAddress to = context.channel().remoteAddress();
+      Takeover.start(context.channel(), stream -> connection.attach(stream, to, this::explain));
     } else {
-      fail(context, "its certificate is not a node's");
+      fail("its certificate is not a node's");
+      context.close();
     }
   }
 
@@ -50,28 +53,29 @@ final class Handshake extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     if (trusted) {
       context.fireChannelRead(bytes);
-      context.pipeline().remove(this); // The node has spoken, so it has taken our certificate.
     } else {
       ReferenceCountUtil.release(bytes);
     }
   }
 
-  /** In TLS 1.3, word that our own certificate was refused comes after the handshake. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
-    Throwable cause = thrown instanceof IOException ? thrown : thrown.getCause();
+    explain(thrown instanceof IOException ? thrown : thrown.getCause());
+    context.close();
+  }
+
+  /** In TLS 1.3, word that our own certificate was refused comes after the handshake. */
+  private void explain(Throwable cause) {
     if (cause instanceof NotSslRecordException) {
-      fail(context, "it does not use TLS");
+      fail("it does not use TLS");
     } else if (cause instanceof SSLException) {
       String why = cause.getCause() == null ? "" : ": " + cause.getCause().getMessage();
-      fail(context, cause.getMessage() + why);
-    } else {
-      context.fireExceptionCaught(thrown);
+      fail(cause.getMessage() + why);
     }
   }
 
   /** Worth trying again, since one node's bad certificate says nothing of the others'. */
-  private void fail(ChannelHandlerContext context, String why) {
+  private void fail(String why) {
     if (!failed) {
       failed = true;
       onFailure.accept("TLS failed: " + why);
@@ -79,6 +83,5 @@ final class Handshake extends ChannelInboundHandlerAdapter {
       connection.onFrame(
           Reply.CODEC.encode(new Reply.Goodbye(new Problem(Problem.Code.UNAVAILABLE, message))));
     }
-    context.close();
   }
 }

@@ -4,18 +4,13 @@ import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslContext;
 
-/**
- * Holds back a connection until it is welcomed. It may send one small frame, its hello. Whatever
- * follows waits, unread, until the broker has answered that and left the connection open.
- */
+/** Holds back a connection until it has sent one small frame, its hello. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
-final class HelloGate extends ChannelDuplexHandler {
+final class HelloGate extends ChannelInboundHandlerAdapter {
   private static final int HELLO_BYTES = 1024;
 
   /** Each byte counts towards this, even if it is one of a handshake that never ends. */
@@ -24,17 +19,10 @@ final class HelloGate extends ChannelDuplexHandler {
   /** Before it is answered, a client has only one handshake message to send. */
   private static final int EARLY_BYTES = 32 << 10;
 
-  private enum Stage {
-    AWAITING_HELLO,
-    CHANGING_THREAD,
-    ASKING,
-    ANSWERED
-  }
-
   private final Runnable onHello;
   private final ByteBuf held = Unpooled.buffer(0);
-  private Stage stage = Stage.AWAITING_HELLO;
 
+  /** {@code onHello} adds the handler that is then given all that was read. */
   HelloGate(Runnable onHello) {
     this.onHello = onHello;
   }
@@ -44,48 +32,13 @@ final class HelloGate extends ChannelDuplexHandler {
     ByteBuf bytes = (ByteBuf) message;
     held.writeBytes(bytes);
     bytes.release();
-    if (stage != Stage.AWAITING_HELLO) {
-      context.channel().config().setAutoRead(false);
-    } else if (held.readableBytes() < Integer.BYTES) {
+    if (held.readableBytes() < Integer.BYTES) {
       return;
     } else if (held.getUnsignedInt(0) > HELLO_BYTES) {
       context.close();
-    } else if (held.readableBytes() >= helloEnd()) {
-      stage = Stage.CHANGING_THREAD;
-      context.channel().config().setAutoRead(false);
-      context.executor().execute(onHello);
-    }
-  }
-
-  private int helloEnd() {
-    return Integer.BYTES + held.getInt(0);
-  }
-
-  /** It has reached an I/O thread. */
-  @Override
-  public void channelRegistered(ChannelHandlerContext context) {
-    context.fireChannelRegistered();
-    if (stage == Stage.CHANGING_THREAD) {
-      stage = Stage.ASKING;
-      context.pipeline().remove(Sniffer.class);
-      context.fireChannelRead(held.readRetainedSlice(helloEnd()));
-    }
-  }
-
-  @Override
-  public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
-    context.write(bytes, promise);
-    if (stage == Stage.ASKING) {
-      stage = Stage.ANSWERED;
-      context.executor().execute(() -> admit(context)); // After the close, if one comes with it.
-    }
-  }
-
-  private void admit(ChannelHandlerContext context) {
-    if (context.channel().isActive()) {
-      context.channel().config().setAutoRead(true);
-      context.fireChannelRead(held);
-      context.pipeline().remove(this);
+    } else if (held.readableBytes() >= Integer.BYTES + held.getInt(0)) {
+      onHello.run();
+      context.fireChannelRead(held).pipeline().remove(this);
     }
   }
 

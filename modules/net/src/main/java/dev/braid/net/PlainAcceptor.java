@@ -1,14 +1,14 @@
 package dev.braid.net;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 
 /** Without TLS, bounds the connections that the broker has yet to answer, and so to count. */
-@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
+@SuppressWarnings("FutureReturnValueIgnored") // These stages cannot fail.
 final class PlainAcceptor {
   private static final Duration DEADLINE = Duration.ofMinutes(1);
   private static final Duration CHANCE = Duration.ofSeconds(1);
@@ -19,23 +19,26 @@ final class PlainAcceptor {
     slots = new ConnectionSlots(strangers, CHANCE, DEADLINE, sweeper);
   }
 
-  void enter(Channel socket, Runnable through) {
-    if (!slots.seat(socket)) {
+  void enter(Channel socket, Consumer<Arrival> through) {
+    CompletableFuture<Void> evicted = new CompletableFuture<>();
+    CompletableFuture<Void> settled = new CompletableFuture<>();
+    ConnectionSlots.Closer closer =
+        onClosed -> {
+          settled.thenRun(onClosed);
+          evicted.complete(null);
+        };
+    if (!slots.seat(socket, closer)) {
       socket.unsafe().closeForcibly();
       return;
     }
-    socket
-        .pipeline()
-        .addLast(
-            new ChannelOutboundHandlerAdapter() {
-              @Override
-              public void write(ChannelHandlerContext context, Object bytes, ChannelPromise done) {
-                slots.leave(socket);
-                context.write(bytes, done);
-                context.pipeline().remove(this);
-              }
-            });
-    through.run();
-    socket.closeFuture().addListener(closed -> slots.leave(socket));
+    settled.thenRun(() -> slots.leave(socket));
+    through.accept(
+        new Arrival(
+            new SocketStream(RawSocket.of(socket)),
+            socket.remoteAddress(),
+            Optional.empty(),
+            false,
+            evicted,
+            () -> settled.complete(null)));
   }
 }

@@ -3,22 +3,17 @@ package dev.braid.net;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.port.BufferLimits;
 import dev.braid.protocol.port.Clock;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelDuplexHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPromise;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
- * Bounds the memory that one I/O thread's clients tie up by being slow: in requests that they have
- * half sent, and in replies that they have not read. Past the bound, whoever has gone longest
- * without finishing one, or sending a good part of one, is cut off.
+ * Bounds the memory that a node's clients tie up by being slow: in requests that they have half
+ * sent, and in replies that they have not read. Past the bound, whoever has gone longest without
+ * finishing one, or sending a good part of one, is cut off.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 final class SlowClients {
-  /** Shared out among the I/O threads. Replies wait off the heap, and requests on it. */
+  /** Replies wait off the heap, and requests on it. */
   private static final long NODE_REPLY_BYTES = 128 << 20;
 
   private static final long NODE_REQUEST_BYTES = 64 << 20;
@@ -29,11 +24,11 @@ final class SlowClients {
   private final Holders halfSent;
   private final Holders unread;
 
-  SlowClients(int threads, BufferLimits buffers) {
+  SlowClients(BufferLimits buffers) {
     // However little heap is left, one request of any size may take its time.
     long least = 2L * Limits.REQUEST_BYTES;
-    this.halfSent = new Holders(() -> Math.max(least, buffers.of(NODE_REQUEST_BYTES) / threads));
-    this.unread = new Holders(() -> NODE_REPLY_BYTES / threads);
+    this.halfSent = new Holders(() -> Math.max(least, buffers.of(NODE_REQUEST_BYTES)));
+    this.unread = new Holders(() -> NODE_REPLY_BYTES);
   }
 
   private static final class Held {
@@ -77,77 +72,37 @@ final class SlowClients {
         if (totalBytes <= limitBytes && System.nanoTime() - stalest.movedAt < STALL_NANOS) {
           return;
         }
-        stalest.owner.cutOff();
+        stalest.owner.connection.onClosed();
       }
     }
   }
 
-  private void trim() {
+  void trim() {
     halfSent.trim();
     unread.trim();
   }
 
-  /** Stands between one socket, or its TLS, and its reader. */
-  final class Watch extends ChannelDuplexHandler {
-    private final FrameReader reader;
+  /** What one connection holds. A report may close it, or any other. */
+  final class Watch {
+    private final NettyConnection connection;
     private final Held request = new Held(this);
     private final Held replies = new Held(this);
-    private ChannelHandlerContext context;
-    private long unsentBytes;
-    private boolean gone;
 
-    Watch(FrameReader reader) {
-      this.reader = reader;
+    Watch(NettyConnection connection) {
+      this.connection = connection;
     }
 
-    @Override
-    public void handlerAdded(ChannelHandlerContext added) {
-      context = added;
+    void onRead(long heldBytes, boolean moved) {
+      halfSent.set(request, heldBytes, moved);
+      halfSent.trim();
     }
 
-    @Override
-    public void channelRead(ChannelHandlerContext unused, Object bytes) {
-      long steps = reader.steps();
-      context.fireChannelRead(bytes);
-      if (!gone) {
-        halfSent.set(request, reader.heldBytes(), reader.steps() > steps);
-        trim();
-      }
+    void onWritten(long unreadBytes, boolean moved) {
+      unread.set(replies, unreadBytes, moved);
+      unread.trim();
     }
 
-    @Override
-    public void write(ChannelHandlerContext unused, Object bytes, ChannelPromise promise) {
-      int size = ((ByteBuf) bytes).readableBytes();
-      unsentBytes += size;
-      context
-          .write(bytes, promise)
-          .addListener(
-              sent -> {
-                unsentBytes -= size;
-                if (!gone && replies.bytes > 0) {
-                  unread.set(replies, unsentBytes, true);
-                }
-              });
-    }
-
-    @Override
-    public void flush(ChannelHandlerContext unused) {
-      context.flush();
-      if (!gone) {
-        unread.set(replies, unsentBytes, false);
-        trim();
-      }
-    }
-
-    /** Closes beneath any TLS, whose farewell would wait behind the unread replies. */
-    private void cutOff() {
-      handlerRemoved(context);
-      context.pipeline().firstContext().close();
-    }
-
-    @Override
-    public void handlerRemoved(ChannelHandlerContext unused) {
-      gone = true;
+    void end() {
       halfSent.set(request, 0, true);
       unread.set(replies, 0, true);
     }

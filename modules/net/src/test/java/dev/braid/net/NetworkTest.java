@@ -16,7 +16,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +77,7 @@ class NetworkTest {
   }
 
   @Test
-  void orderHoldsWhileConnectionsMoveToTheLoop() throws Exception {
+  void orderHoldsWhileConnectionsAreExpedited() throws Exception {
     serve(
         (connection, frame) -> {
           connection.send(frame);
@@ -113,6 +115,57 @@ class NetworkTest {
         assertThat(in.readInt()).isEqualTo(frame.length);
         assertThat(in.readNBytes(frame.length)).isEqualTo(frame);
       }
+    }
+  }
+
+  /**
+   * Each turn writes to every socket, so other threads do. Meanwhile sockets close, and new ones
+   * are given their numbers.
+   */
+  @Test
+  void eachOfManySocketsGetsOnlyItsOwnFramesInOrderAndThenItsClose() throws Exception {
+    int each = 40;
+    Map<Connection, long[]> nextByConnection = new HashMap<>();
+    serve(
+        (from, hello) -> nextByConnection.put(from, new long[] {ByteBuffer.wrap(hello).getLong()}));
+    Loop loop = node.host().loop();
+    loop.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            for (var to : List.copyOf(nextByConnection.keySet())) {
+              long number = nextByConnection.get(to)[0]++;
+              to.send(ByteBuffer.allocate(Long.BYTES).putLong(number).array());
+              if ((number + 1) % each == 0) {
+                to.close();
+                nextByConnection.remove(to);
+              }
+            }
+            loop.schedule(100_000, this);
+          }
+        });
+    List<Socket> sockets = new ArrayList<>();
+    for (int dialled = 0, read = 0; read < 2_000; read++) {
+      for (; dialled < read + 200; dialled++) {
+        sockets.add(new Socket(address.host(), address.port()));
+        byte[] hello = ByteBuffer.allocate(12).putInt(8).putLong((long) dialled * each).array();
+        sockets.get(dialled).getOutputStream().write(hello);
+        if (dialled % 2 == 0 && dialled >= 20) {
+          sockets.get(dialled - 20).close();
+        }
+      }
+      try (Socket socket = sockets.get(read)) {
+        if (read % 2 == 1) {
+          ByteBuffer expected = ByteBuffer.allocate(12 * each);
+          for (int i = 0; i < each; i++) {
+            expected.putInt(8).putLong((long) read * each + i);
+          }
+          assertThat(socket.getInputStream().readAllBytes()).isEqualTo(expected.array());
+        }
+      }
+    }
+    for (Socket socket : sockets) {
+      socket.close();
     }
   }
 

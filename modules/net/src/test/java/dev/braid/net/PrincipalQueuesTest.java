@@ -2,23 +2,15 @@ package dev.braid.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.protocol.port.BufferLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** These assert the order of service, which a slow machine does not change. */
 class PrincipalQueuesTest {
-  private final NettyLoop loop = new NettyLoop("test", Throwable::printStackTrace);
-  private final PrincipalQueues queues = new PrincipalQueues(loop, new BufferLimits());
+  private final PrincipalQueues<Runnable> queues = new PrincipalQueues<>(Runnable::run);
   private final List<String> handled = new ArrayList<>();
-
-  @AfterEach
-  void stop() {
-    loop.stop();
-  }
 
   private void add(String principal, String name, long millis) {
     add(principal, name, millis, () -> {});
@@ -28,23 +20,15 @@ class PrincipalQueuesTest {
     queues
         .of(principal)
         .add(
-            null,
-            new PrincipalQueues.Event() {
-              @Override
-              public void run() {
-                long until = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
-                while (System.nanoTime() < until) {
-                  Thread.onSpinWait();
-                }
-                handled.add(name);
-                then.run();
+            () -> {
+              long until = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+              while (System.nanoTime() < until) {
+                Thread.onSpinWait();
               }
-
-              @Override
-              public int bytes() {
-                return 1;
-              }
-            });
+              handled.add(name);
+              then.run();
+            },
+            false);
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.braid.fuzz.Corpus;
 import dev.braid.fuzz.Decoders;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,16 +21,18 @@ class FramingFuzzTest {
         new FrameReader(
             new FrameReader.Sink() {
               @Override
-              public void onLarge(long bytes) {}
+              public boolean takesLarge(long bytes) {
+                return true;
+              }
 
               @Override
-              public void onFrame(byte[] frame) {
+              public boolean onFrame(byte[] frame) {
                 frames.add(ByteBuffer.wrap(frame));
+                return true;
               }
             });
     for (int at = 0; at < stream.length; at += piece) {
-      reader.channelRead(
-          null, Unpooled.wrappedBuffer(stream, at, Math.min(piece, stream.length - at)));
+      reader.read(ByteBuffer.wrap(stream, at, Math.min(piece, stream.length - at)));
     }
     assertThat(frames).isEqualTo(framesOf(ByteBuffer.wrap(stream)));
   }

@@ -9,10 +9,15 @@ import dev.braid.net.Tls;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +32,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -158,6 +164,74 @@ class TlsNetworkTest {
       assertThat(heard.tryAcquire(sockets * each, 60, SECONDS)).isTrue();
       assertThat(closed).isEmpty();
     }
+  }
+
+  /** A reply this large is encrypted on another thread, while the loop reads the next change. */
+  @Test
+  void keysMayChangeWhileRepliesAreWritten() throws Exception {
+    byte[] large = new byte[300_000];
+    Address address = freeAddress();
+    Tls tls = Tls.read(authority.node(1, List.of(address.host())));
+    BiConsumer<Connection, byte[]> echo =
+        (from, frame) -> List.of(large, frame).forEach(from::send);
+    try (NodeThreads node = NodeThreads.start(2, Optional.of(tls), Throwable::printStackTrace)) {
+      node.listen(address, NodeThreads.STRANGERS, () -> listener(0, echo));
+      try (SSLSocket socket = dialByTheJdk(address)) {
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        for (int i = 0; i < 300; i++) {
+          socket.getOutputStream().write(framed(frame(i)));
+          socket.startHandshake(); // In TLS 1.3, it asks the node to change its keys too.
+          if (i >= 3) {
+            assertThat(in.readNBytes(in.readInt()).length).isEqualTo(large.length);
+            assertThat(in.readNBytes(in.readInt())).isEqualTo(frame(i - 3));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void whatFollowsAHelloIsHeardOnlyOnceThatIsAnsweredAndLeftOpen() throws Exception {
+    Address address = freeAddress();
+    Tls tls = Tls.read(authority.node(1, List.of(address.host())));
+    BlockingQueue<Connection> heard = new LinkedBlockingQueue<>();
+    try (NodeThreads node = NodeThreads.start(1, Optional.of(tls), Throwable::printStackTrace)) {
+      node.listen(address, NodeThreads.STRANGERS, () -> listener(0, (from, _) -> heard.add(from)));
+      for (boolean isWelcome : List.of(true, false)) {
+        try (SSLSocket socket = dialByTheJdk(address)) {
+          socket.getOutputStream().write(framed(new byte[1], new byte[1], new byte[40_000]));
+          Connection connection = heard.take();
+          assertThat(heard.poll(1, SECONDS)).isNull();
+          Runnable answer =
+              () -> {
+                connection.send(new byte[1]);
+                if (!isWelcome) {
+                  connection.close();
+                }
+              };
+          node.host().loop().execute(answer);
+          if (isWelcome) {
+            assertThat(List.of(heard.take(), heard.take())).containsOnly(connection);
+          }
+          assertThat(socket.getInputStream().readNBytes(5)).isEqualTo(framed(new byte[1]));
+        }
+        closed.take();
+        assertThat(heard).isEmpty();
+      }
+    }
+  }
+
+  private SSLSocket dialByTheJdk(Address address) throws IOException {
+    Path trusted = authority.client(Authority.ADMIN).resolve(Tls.AUTHORITY);
+    SslContextBuilder tls = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+    var context = ((JdkSslContext) tls.trustManager(trusted.toFile()).build()).context();
+    return (SSLSocket) context.getSocketFactory().createSocket(address.host(), address.port());
+  }
+
+  private static byte[] framed(byte[]... frames) {
+    ByteBuffer bytes = ByteBuffer.allocate(Arrays.stream(frames).mapToInt(f -> 4 + f.length).sum());
+    Arrays.stream(frames).forEach(frame -> bytes.putInt(frame.length).put(frame));
+    return bytes.array();
   }
 
   private static byte[] frame(int number) {

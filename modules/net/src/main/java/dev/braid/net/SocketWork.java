@@ -1,0 +1,68 @@
+package dev.braid.net;
+
+import dev.braid.protocol.port.Clock;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * The connections of one loop that have bytes to read or to write. Those that it has dialled, and
+ * its peers', go first, and all in every turn. A node's clients follow.
+ */
+final class SocketWork {
+  /** A turn reads clients' sockets for so long. Then peers, timers and the disk go on. */
+  private static final long CLIENTS_NANOS = Clock.MILLISECOND / 2;
+
+  final SocketStream.Buffers buffers = new SocketStream.Buffers();
+
+  /** A connection is in each at most once. */
+  final Queue<NettyConnection> toRead = new ArrayDeque<>();
+
+  final Queue<NettyConnection> toWrite = new ArrayDeque<>();
+
+  /** Null unless the loop is a node's. */
+  private final ClientSockets clients;
+
+  private final NettyLoop loop;
+
+  SocketWork(NettyLoop loop, ClientSockets clients) {
+    this.loop = loop;
+    this.clients = clients;
+  }
+
+  void read() {
+    for (int left = toRead.size(); left > 0; left--) {
+      toRead.remove().read();
+    }
+    if (clients != null) {
+      clients.reads().serveFor(CLIENTS_NANOS);
+      clients.slowClients().trim();
+    }
+  }
+
+  void write() {
+    while (!toWrite.isEmpty()) {
+      toWrite.remove().write();
+    }
+    if (clients != null) {
+      clients.writes().write(loop);
+    }
+  }
+
+  /** Returns once all that was sent has been written, on whichever thread. */
+  void writeLast() {
+    while ((clients != null && clients.writes().finishWritten()) || hasWrites()) {
+      write();
+    }
+    if (clients != null) {
+      clients.writes().stop();
+    }
+  }
+
+  boolean isEmpty() {
+    return toRead.isEmpty() && (clients == null || clients.reads().isEmpty()) && !hasWrites();
+  }
+
+  private boolean hasWrites() {
+    return !toWrite.isEmpty() || (clients != null && !clients.writes().waiting.isEmpty());
+  }
+}
