@@ -38,6 +38,9 @@ public final class LaneIndex {
   /** The runs whose index is in memory: the open one, and those that closed last. */
   private final List<Run> recent = new ArrayList<>(2);
 
+  /** The last of those, until it closes; or null. */
+  private Run open;
+
   /** Of the closed runs that retention has left; or null. */
   private Run.Summary oldest;
 
@@ -122,11 +125,7 @@ public final class LaneIndex {
 
   /** Its run in the segment that is being written. */
   public Optional<Run.Summary> openRun() {
-    return hasOpenRun() ? Optional.of(recent.getLast().summary()) : Optional.empty();
-  }
-
-  private boolean hasOpenRun() {
-    return !recent.isEmpty() && !recent.getLast().isClosed();
+    return open == null ? Optional.empty() : Optional.of(open.summary());
   }
 
   /** Whether it still holds the run that it had in a closed segment. */
@@ -135,22 +134,24 @@ public final class LaneIndex {
   }
 
   void add(int segment, long position, int at, int length, LogClock clock, int checksum) {
-    if (!hasOpenRun()) {
-      recent.add(new Run(segment, end, totalBytes, clock));
+    if (open == null) {
+      open = new Run(segment, end, totalBytes, clock);
+      recent.add(open);
     }
-    recent.getLast().add(position, at, length, clock, checksum);
+    open.add(position, at, length, clock, checksum);
     end++;
     totalBytes += length;
   }
 
   /** Closes the open run, if there is one, and returns what its index file must hold of it. */
   Optional<IndexFile.Content> close() {
-    if (!hasOpenRun()) {
+    if (open == null) {
       return Optional.empty();
     }
     int adopted = Math.min(Long.numberOfTrailingZeros(++closedRuns), roots.size());
     List<Run.Summary> children = roots.subList(roots.size() - adopted, roots.size());
-    IndexFile.Content content = recent.getLast().close(lane, List.copyOf(children));
+    IndexFile.Content content = open.close(lane, List.copyOf(children));
+    open = null;
     children.clear();
     roots.add(content.node().run());
     oldest = oldest == null ? roots.getLast() : oldest;

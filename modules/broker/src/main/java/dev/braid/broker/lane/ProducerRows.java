@@ -55,14 +55,15 @@ final class ProducerRows {
     return found < 0 ? 0 : digests[found];
   }
 
-  /** Writes a row as {@link #find} gave it, adding it if need be. */
-  void put(int found, long laneNumber, long next, int digest, long millis) {
+  /** Writes a row as {@link #find} gave it, adding it if need be, and returns where it is. */
+  int put(int found, long laneNumber, long next, int digest, long millis) {
     long rowMillis = found < 0 ? millis : Math.max(millis, millis(found));
     int row = found < 0 ? insert(-1 - found) : found;
     words[2 * row] = laneNumber << TIME_BITS | (rowMillis & TIME_MASK);
     words[2 * row + 1] = next;
     digests[row] = digest;
     lastMillis = Math.max(lastMillis, millis);
+    return row;
   }
 
   private int insert(int row) {

@@ -1,7 +1,7 @@
 package dev.braid.broker.lane;
 
 import dev.braid.log.Segment;
-import java.nio.ByteBuffer;
+import dev.braid.protocol.codec.BigEndian;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,6 +78,8 @@ public final class Run {
   /** Items never change, so readers may share the arrays. */
   private final List<byte[]> blocks = new ArrayList<>();
 
+  private byte[] lastBlock;
+
   /** See {@link LaneIndex}. Null until its segment closes. */
   private List<Summary> children;
 
@@ -122,26 +124,31 @@ public final class Run {
   public void add(long position, int at, int length, LogClock clock, int checksum) {
     int itemAt = itemAt(count);
     if (count % BLOCK_ITEMS == 0) {
-      blocks.add(new byte[count == 0 ? itemAt(8) : BLOCK_BYTES]);
-    } else if (itemAt == blocks.getLast().length) {
-      blocks.set(blocks.size() - 1, Arrays.copyOf(blocks.getLast(), 2 * itemAt - 4));
+      lastBlock = new byte[count == 0 ? itemAt(8) : BLOCK_BYTES];
+      blocks.add(lastBlock);
+    } else if (itemAt == lastBlock.length) {
+      resizeLastBlock(2 * itemAt - 4);
     }
     int sinceFirst = (int) Math.min(MOST_MILLIS, clock.timeMillis() - first.timeMillis());
-    ByteBuffer.wrap(blocks.getLast())
-        .putLong(itemAt, position)
-        .putInt(itemAt + AT, at)
-        .putInt(itemAt + LENGTH, length)
-        .putInt(itemAt + MILLIS, sinceFirst)
-        .putInt(itemAt + CHECKSUM, checksum);
+    BigEndian.putInt64(lastBlock, itemAt, position);
+    BigEndian.putInt32(lastBlock, itemAt + AT, at);
+    BigEndian.putInt32(lastBlock, itemAt + LENGTH, length);
+    BigEndian.putInt32(lastBlock, itemAt + MILLIS, sinceFirst);
+    BigEndian.putInt32(lastBlock, itemAt + CHECKSUM, checksum);
     count++;
     bytes += length;
     last = clock;
   }
 
+  private void resizeLastBlock(int length) {
+    lastBlock = Arrays.copyOf(lastBlock, length);
+    blocks.set(blocks.size() - 1, lastBlock);
+  }
+
   /** Returns what the segment's index file must hold of it. */
   IndexFile.Content close(long lane, List<Summary> earlier) {
     children = earlier;
-    blocks.set(blocks.size() - 1, Arrays.copyOf(blocks.getLast(), itemAt(count - 1) + ITEM_BYTES));
+    resizeLastBlock(itemAt(count - 1) + ITEM_BYTES);
     return new IndexFile.Content(lane, new IndexFile.Node(summary(), children), blocks);
   }
 
@@ -160,6 +167,6 @@ public final class Run {
   /** One of an item's four-byte fields, by its place in the item. */
   public int field(long offset, int place) {
     int item = (int) (offset - firstOffset);
-    return ByteBuffer.wrap(blocks.get(item / BLOCK_ITEMS)).getInt(itemAt(item) + place);
+    return BigEndian.int32(blocks.get(item / BLOCK_ITEMS), itemAt(item) + place);
   }
 }

@@ -17,18 +17,38 @@ public final class Sequences {
   /** A producer's place in the map, and the header of its rows. */
   private static final int PRODUCER_BYTES = 64;
 
+  private static final long NO_LANE = 0;
+
   private final Long2ObjectHashMap<ProducerRows> producers = new Long2ObjectHashMap<>();
   private long rowCount;
 
+  // The row that was last looked for, since a producer's appends to a lane come side by side.
+  private long foundProducer;
+  private long foundLane = NO_LANE;
+  private ProducerRows rows;
+  private int row;
+
+  /** Sets {@link #rows}, to null if the producer has none, and {@link #row}. */
+  private void find(long producer, long lane) {
+    if (producer != foundProducer || foundLane == NO_LANE) {
+      rows = producers.get(producer);
+    } else if (lane == foundLane) {
+      return;
+    }
+    foundProducer = producer;
+    foundLane = lane;
+    row = rows == null ? -1 : rows.find(Ids.numberOf(lane));
+  }
+
   /** 0 if the lane does not remember the producer. */
   long next(long producer, long lane) {
-    ProducerRows rows = producers.get(producer);
-    return rows == null ? 0 : rows.next(rows.find(Ids.numberOf(lane)));
+    find(producer, lane);
+    return rows == null ? 0 : rows.next(row);
   }
 
   int digest(long producer, long lane) {
-    ProducerRows rows = producers.get(producer);
-    return rows == null ? 0 : rows.digest(rows.find(Ids.numberOf(lane)));
+    find(producer, lane);
+    return rows == null ? 0 : rows.digest(row);
   }
 
   public boolean knows(long producer) {
@@ -49,9 +69,7 @@ public final class Sequences {
       long stampMillis,
       long nowMillis,
       long forgottenBeforeMillis) {
-    ProducerRows rows = producers.get(producer);
-    int row = rows == null ? -1 : rows.find(Ids.numberOf(lane));
-    long expected = rows == null ? 0 : rows.next(row);
+    long expected = next(producer, lane);
     if (sequence < expected) {
       return Verdict.ALREADY_SAVED;
     } else if (stampMillis < forgottenBeforeMillis) {
@@ -64,17 +82,18 @@ public final class Sequences {
       producers.put(producer, rows);
     }
     rowCount += row < 0 ? 1 : 0;
-    rows.put(row, Ids.numberOf(lane), sequence + 1, digest, Math.max(stampMillis, nowMillis));
+    row = rows.put(row, Ids.numberOf(lane), sequence + 1, digest, Math.max(stampMillis, nowMillis));
     return Verdict.SAVED;
   }
 
   void forgetBefore(long millis) {
+    foundLane = NO_LANE;
     rowCount = 0;
     for (var each = producers.values().iterator(); each.hasNext(); ) {
-      ProducerRows rows = each.next();
-      rows.forgetBefore(millis);
-      rowCount += rows.size();
-      if (rows.size() == 0) {
+      ProducerRows kept = each.next();
+      kept.forgetBefore(millis);
+      rowCount += kept.size();
+      if (kept.size() == 0) {
         each.remove();
       }
     }
@@ -85,16 +104,17 @@ public final class Sequences {
 
   byte[] encode() {
     ByteWriter out = new ByteWriter((int) (bytes() / 2));
-    producers.forEachLong((producer, rows) -> rows.write(out.int64(producer)));
+    producers.forEachLong((producer, its) -> its.write(out.int64(producer)));
     return out.finish();
   }
 
   void restore(byte[] bytes) {
     for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
       long producer = in.int64();
-      ProducerRows rows = ProducerRows.read(in);
-      producers.put(producer, rows);
-      rowCount += rows.size();
+      ProducerRows read = ProducerRows.read(in);
+      producers.put(producer, read);
+      rowCount += read.size();
     }
+    foundLane = NO_LANE;
   }
 }

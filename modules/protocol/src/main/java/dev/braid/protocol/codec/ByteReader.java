@@ -44,28 +44,27 @@ public final class ByteReader {
   }
 
   public int int32() {
-    int from = skip(4);
-    int value = 0;
-    for (int i = 0; i < 4; i++) {
-      value = value << 8 | (bytes[from + i] & 0xFF);
-    }
-    return value;
+    return BigEndian.int32(bytes, skip(Integer.BYTES));
   }
 
   public long int64() {
-    return (long) int32() << 32 | (int32() & 0xFFFFFFFFL);
+    return BigEndian.int64(bytes, skip(Long.BYTES));
   }
 
   public long varint() {
     long value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      int next = int8();
+    for (int i = at, shift = 0; shift < 64; shift += 7) {
+      if (i == end) {
+        throw truncated(i + 1 - at);
+      }
+      byte next = bytes[i++];
       value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
+        at = i;
         return (value >>> 1) ^ -(value & 1);
       }
     }
-    throw new MalformedException("a number runs past 10 bytes");
+    throw tooLong();
   }
 
   public int varint32() {
@@ -80,8 +79,7 @@ public final class ByteReader {
   public int length() {
     long length = varint();
     if (length < 0 || length > remaining()) {
-      throw new MalformedException(
-          "a length of " + length + " with " + remaining() + " bytes left");
+      throw badLength(length);
     }
     return (int) length;
   }
@@ -119,8 +117,7 @@ public final class ByteReader {
   /** Passes over bytes, and returns where they start. */
   public int skip(int length) {
     if (length < 0 || length > remaining()) {
-      throw new MalformedException(
-          "truncated: " + length + " bytes wanted, " + remaining() + " left");
+      throw truncated(length);
     }
     at += length;
     return at - length;
@@ -130,5 +127,20 @@ public final class ByteReader {
     if (at != end) {
       throw new MalformedException(remaining() + " bytes left over");
     }
+  }
+
+  // The errors are made apart, so that what reads a field is small enough to be inlined.
+
+  private MalformedException truncated(int length) {
+    return new MalformedException(
+        "truncated: " + length + " bytes wanted, " + remaining() + " left");
+  }
+
+  private MalformedException badLength(long length) {
+    return new MalformedException("a length of " + length + " with " + remaining() + " bytes left");
+  }
+
+  private static MalformedException tooLong() {
+    return new MalformedException("a number runs past 10 bytes");
   }
 }

@@ -41,9 +41,7 @@ public final class ByteWriter {
 
   public ByteWriter int32(int value) {
     int at = claim(4);
-    for (int i = 0; i < 4; i++) {
-      bytes[at + i] = (byte) (value >>> (24 - 8 * i));
-    }
+    BigEndian.putInt32(bytes, at, value);
     return this;
   }
 
@@ -54,10 +52,12 @@ public final class ByteWriter {
   /** Zigzag, then seven bits a byte, lowest first. */
   public ByteWriter varint(long value) {
     long rest = (value << 1) ^ (value >> 63);
+    int at = claim(varintBytes(value));
     for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-      int8((int) rest | 0x80);
+      bytes[at++] = (byte) (rest | 0x80);
     }
-    return int8((int) rest);
+    bytes[at] = (byte) rest;
+    return this;
   }
 
   /** How many bytes {@link #varint} writes for a value. */

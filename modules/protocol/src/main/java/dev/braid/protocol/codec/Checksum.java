@@ -1,6 +1,5 @@
 package dev.braid.protocol.codec;
 
-import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** CRC-32C, by which Braid detects damage. */
@@ -15,12 +14,12 @@ public final class Checksum {
 
   /** Fills the first four bytes with the checksum of the rest. */
   public static byte[] stamp(byte[] bytes) {
-    ByteBuffer.wrap(bytes).putInt(0, of(bytes, 4, bytes.length - 4));
+    BigEndian.putInt32(bytes, 0, of(bytes, 4, bytes.length - 4));
     return bytes;
   }
 
   /** Whether the first four bytes of the stretch are the checksum of the rest of it. */
   public static boolean isStamped(byte[] bytes, int from, int length) {
-    return length >= 4 && new ByteReader(bytes, from, 4).int32() == of(bytes, from + 4, length - 4);
+    return length >= 4 && BigEndian.int32(bytes, from) == of(bytes, from + 4, length - 4);
   }
 }
