@@ -2,15 +2,16 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.broker.lane.Append;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.AppendsReader;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -109,7 +110,7 @@ final class DeadLetterTopics {
    * numbers. So the lane drops a second copy, and acknowledges the last only after all the others.
    */
   void onAppend(
-      int from, PeerMessage.AppendDeadLetters request, BiConsumer<Client, Append> intake) {
+      int from, PeerMessage.AppendDeadLetters request, BiConsumer<Client, AppendsReader> intake) {
     Runnable done = () -> answer(from, request.fromLog(), request.call(), new Result.Done());
     long producer = Records.producer(request.records().getFirst(), 0);
     long next =
@@ -132,18 +133,17 @@ final class DeadLetterTopics {
       digest = Records.digest(digest, record, 0, record.length);
       intake.accept(
           sender,
-          new Append(
-              request.topic(),
-              request.lane(),
-              numberOf(record),
-              floor,
-              digest,
-              context.logMillis(),
-              0,
-              true,
-              0,
-              null,
-              record));
+          Request.Appends.of(
+                  request.topic(),
+                  request.lane(),
+                  numberOf(record),
+                  floor,
+                  digest,
+                  context.logMillis(),
+                  0,
+                  true,
+                  record)
+              .first());
     }
   }
 

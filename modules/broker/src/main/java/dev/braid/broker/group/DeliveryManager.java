@@ -2,7 +2,6 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.broker.lane.Append;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
@@ -11,6 +10,7 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.AppendsReader;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Request;
@@ -315,7 +315,7 @@ public final class DeliveryManager {
   public void onDeadLetters(
       int from,
       PeerMessage.OfDeadLetters message,
-      BiConsumer<Client, Append> intake,
+      BiConsumer<Client, AppendsReader> intake,
       BiConsumer<Operation.ReadLane, Consumer<Result>> reader) {
     switch (message) {
       case PeerMessage.AwaitInherited question -> gate.onAwaitInherited(from, question);

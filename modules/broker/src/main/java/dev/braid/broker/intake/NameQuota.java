@@ -2,7 +2,6 @@ package dev.braid.broker.intake;
 
 import dev.braid.broker.lane.Append;
 import dev.braid.broker.lane.WatermarkTable;
-import dev.braid.protocol.model.Records;
 import java.util.function.LongSupplier;
 
 /**
@@ -25,12 +24,11 @@ public final class NameQuota {
 
   /** A known name may always send its oldest record, which raises its floor and so frees marks. */
   boolean admits(Append numbered) {
-    int owner = numbered.numbering().owner();
-    byte[] record = numbered.record();
+    int owner = numbered.numbering.owner();
+
     return isWithin(owner, 1)
-        || (table.knows(numbered.topic(), Records.producer(record, 0))
-            && (isBelowCeiling(owner)
-                || numbered.numbering().floor() == Records.counter(record, 0, record.length)));
+        || (table.knows(numbered.topic, numbered.producer)
+            && (isBelowCeiling(owner) || numbered.numbering.floor() == numbered.counter()));
   }
 
   public boolean isBelowCeiling(int owner) {

@@ -1,40 +1,86 @@
 package dev.braid.broker.lane;
 
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.model.Records;
 import dev.braid.protocol.wire.AppendsReader;
 import dev.braid.protocol.wire.Numbering;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
 import java.util.Arrays;
 
-/** One append of a frame. {@link AppendsReader} says what each field means. */
-public record Append(
-    int topic,
-    long lane,
-    long sequence,
-    long floor,
-    int digest,
-    long stampMillis,
-    int round,
-    boolean resent,
-    int delayMillis,
-    Numbering numbering,
-    byte[] record) {
-  public static Append of(AppendsReader in) {
-    return new Append(
-        in.topic(),
-        in.lane(),
-        in.sequence(),
-        in.floor(),
-        in.digest(),
-        in.stampMillis(),
-        in.round(),
-        in.resent(),
-        in.delayMillis(),
-        in.numbering(),
-        Arrays.copyOfRange(in.bytes(), in.recordAt(), in.recordAt() + in.recordLength()));
+/**
+ * One append of a frame, whose record stays in the frame's array until it is detached. {@link
+ * AppendsReader} says what each field means.
+ */
+public class Append {
+  /** A record that is all of its array but this much is not worth a copy. */
+  private static final int SLACK_BYTES = 64;
+
+  public final int topic;
+  public final long producer;
+  public final long position;
+  public final long lane;
+  public final long sequence;
+  public final long floor;
+  public final int digest;
+  public final long stampMillis;
+  public final int round;
+  public final boolean resent;
+  public final int delayMillis;
+  public final Numbering numbering;
+  public final int length;
+  private byte[] bytes;
+  private int at;
+
+  /** Of a frame that has been validated. */
+  protected Append(AppendsReader in) {
+    topic = in.topic();
+    producer = in.producer();
+    lane = in.lane();
+    sequence = in.sequence();
+    floor = in.floor();
+    digest = in.digest();
+    stampMillis = in.stampMillis();
+    round = in.round();
+    resent = in.resent();
+    delayMillis = in.delayMillis();
+    numbering = in.numbering();
+    length = in.recordLength();
+    bytes = in.bytes();
+    at = in.recordAt();
+    position = Records.position(bytes, at, length);
   }
 
-  public Reply refused(Refusal refusal) {
+  /** Lets go of the rest of its frame. */
+  public final void detach() {
+    if (bytes.length > length + SLACK_BYTES) {
+      bytes = Arrays.copyOfRange(bytes, at, at + length);
+      at = 0;
+    }
+  }
+
+  public final boolean isNumbered() {
+    return numbering != null;
+  }
+
+  /** The counter of its record's ID, which is a named producer's number. */
+  public final long counter() {
+    return Records.counter(bytes, at, length);
+  }
+
+  public final byte[] bytes() {
+    return bytes;
+  }
+
+  public final int recordAt() {
+    return at;
+  }
+
+  final void writeRecord(ByteWriter out) {
+    out.bytes(bytes, at, length);
+  }
+
+  public final Reply refused(Refusal refusal) {
     return new Reply.Refused(lane, sequence, round, refusal);
   }
 }

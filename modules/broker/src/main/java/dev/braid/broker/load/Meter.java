@@ -41,14 +41,14 @@ public final class Meter {
   }
 
   /** A resend is sampled, but is not heat. */
-  public void offer(long position, byte[] record, boolean resent) {
-    sample.add(position, record);
+  public void offer(long position, byte[] bytes, int recordAt, int length, boolean resent) {
+    sample.add(position, bytes, recordAt, length);
     if (!resent) {
       if (age() > NEWBORN_STEPS && !offered.isCatchingUp()) {
         flood.add(position, now);
       }
       offered.total++;
-      offeredBytes.total += record.length;
+      offeredBytes.total += length;
     }
   }
 

@@ -43,9 +43,9 @@ final class Sample {
   private long count;
   private long usualCount;
 
-  void add(long position, byte[] record) {
+  void add(long position, byte[] bytes, int recordAt, int length) {
     if (count % NAME_EVERY == 0) {
-      addName(Records.key(record));
+      addName(Records.key(bytes, recordAt, length));
     }
     if (count == positions.length && count < POSITIONS) {
       positions = Arrays.copyOf(positions, 2 * positions.length);

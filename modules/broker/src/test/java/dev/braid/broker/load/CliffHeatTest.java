@@ -28,7 +28,7 @@ class CliffHeatTest {
     Meter meter = new Meter(0);
     for (int step = 1; step <= 100; step++) {
       for (int i = 0; i < (step < 100 ? 1 : messages); i++) {
-        meter.offer(0, RECORD, false);
+        meter.offer(0, RECORD, 0, RECORD.length, false);
       }
       meter.advance(step * Meter.STEP_NANOS);
     }

@@ -106,6 +106,29 @@ public final class AppendsReader {
         : numbering != null && numbering.owner() == other.owner();
   }
 
+  /** A frame of this append alone, in an array of its own. */
+  public Request.Appends copy() {
+    return new AppendsWriter(topic)
+        .add(
+            lane,
+            sequence,
+            floor,
+            digest,
+            stampMillis,
+            round,
+            resent(),
+            delayMillis,
+            numbering,
+            bytes,
+            recordAt,
+            recordLength)
+        .finishRequest();
+  }
+
+  public Reply refused(Refusal refusal) {
+    return new Reply.Refused(lane, sequence, round, refusal);
+  }
+
   /** How many appends it has read. */
   public int count() {
     return count;

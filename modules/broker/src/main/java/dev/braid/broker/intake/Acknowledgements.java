@@ -1,0 +1,94 @@
+package dev.braid.broker.intake;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.lane.Append;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.AcksWriter;
+import dev.braid.protocol.wire.NumberOutcome;
+
+/**
+ * Gathers a client's consecutive acknowledgements into one frame, with one row for each run of a
+ * lane's appends. It must be flushed before any other answer, so that answers keep their order.
+ */
+final class Acknowledgements {
+  /** A producer is told of a save slower than this, or it would take the way here for crowded. */
+  private static final long SLOW_NANOS = 50 * Clock.MILLISECOND;
+
+  private final Clock clock;
+  private final AppendRate rate;
+
+  /** Null if nothing is waiting to be sent. */
+  private Client client;
+
+  private AcksWriter rows;
+  private boolean busy;
+
+  // The last row, which is not yet written because the next may cover it.
+  private long producer;
+  private long lane;
+  private long sequence;
+  private int digest;
+  private long tookMillis;
+  private NumberOutcome outcome;
+
+  Acknowledgements(Clock clock, AppendRate rate) {
+    this.clock = clock;
+    this.rate = rate;
+  }
+
+  /** The outcome is null unless the append is a named producer's. */
+  void add(Client to, Append append, long tookNanos, NumberOutcome itsOutcome) {
+    add(to, append, append.sequence, append.digest, tookNanos, itsOutcome);
+  }
+
+  /** For an append that is answered with the number and the digest of a later one. */
+  void add(
+      Client to,
+      Append append,
+      long upTo,
+      int itsDigest,
+      long tookNanos,
+      NumberOutcome itsOutcome) {
+    boolean covers =
+        to == client
+            && append.lane == lane
+            && append.producer == producer
+            && upTo >= sequence
+            && outcome == null
+            && itsOutcome == null;
+    if (!covers) {
+      beginRow(to);
+      producer = append.producer;
+      lane = append.lane;
+      outcome = itsOutcome;
+      // That of the first, which is the one that the producer times.
+      tookMillis = tookNanos > SLOW_NANOS ? tookNanos / Clock.MILLISECOND : 0;
+    }
+    sequence = upTo;
+    digest = itsDigest;
+  }
+
+  private void beginRow(Client to) {
+    if (to == client) {
+      writeRow();
+    } else {
+      flush();
+      client = to;
+      rows = new AcksWriter();
+      busy = rate.isBusy(clock.nanos());
+    }
+  }
+
+  private void writeRow() {
+    rows.add(lane, sequence, digest, busy, tookMillis, outcome);
+  }
+
+  void flush() {
+    if (client != null) {
+      Client to = client;
+      client = null;
+      writeRow();
+      to.send(rows.finish());
+    }
+  }
+}

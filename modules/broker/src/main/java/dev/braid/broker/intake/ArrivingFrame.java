@@ -1,0 +1,56 @@
+package dev.braid.broker.intake;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.lead.Proposals;
+import dev.braid.protocol.wire.AppendsReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A validated frame of appends, and what it may take of this node's time and memory. */
+public final class ArrivingFrame {
+  /** A redirect is dear, and other clients wait while a frame is dealt with. */
+  private static final int MOST_REDIRECTS = 32;
+
+  final Client client;
+  final AppendsReader in;
+  long redirectsLeft = MOST_REDIRECTS;
+  private final List<Proposals.Pending> inPlace = new ArrayList<>();
+  private long countedBytes;
+
+  public ArrivingFrame(Client client, AppendsReader in) {
+    this.client = client;
+    this.in = in;
+  }
+
+  public Client client() {
+    return client;
+  }
+
+  /** It is at the first append that has yet to be dealt with. */
+  public AppendsReader reader() {
+    return in;
+  }
+
+  /** One that is deferred may wait long after the rest have gone. */
+  void onQueued(Proposals.Pending append, boolean deferred) {
+    if (deferred) {
+      append.detach();
+    } else {
+      inPlace.add(append);
+      countedBytes += Proposals.bytesOf(append);
+    }
+  }
+
+  /**
+   * One log has taken its appends. Its limits count only their records, so those stay in the
+   * frame's array only if they are most of it.
+   */
+  void onLogDone() {
+    int arrayBytes = in.bytes().length;
+    if (countedBytes < arrayBytes - arrayBytes / 8) {
+      inPlace.forEach(Proposals.Pending::detach);
+    }
+    inPlace.clear();
+    countedBytes = 0;
+  }
+}
