@@ -184,7 +184,8 @@ final class Node implements StateMachine {
     if (replica.canPropose()) {
       proposed = cluster.nextProposal();
       if (proposed != 0) {
-        replica.propose(ByteBuffer.allocate(BODY_BYTES).putLong(proposed).array());
+        replica.propose(
+            ByteWriter.holding(ByteBuffer.allocate(BODY_BYTES).putLong(proposed).array()));
       }
     }
   }

@@ -10,6 +10,7 @@ import dev.braid.broker.cluster.Tenant;
 import dev.braid.log.Arbitration;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
@@ -227,7 +228,8 @@ final class ControllerLeader {
     }
     behindANode = highestCatalogVersion > metadata.catalogVersion();
     if (behindANode) {
-      replica.propose(Controller.encode(List.of(), List.of(), restarts.recorded()));
+      replica.propose(
+          ByteWriter.holding(Controller.encode(List.of(), List.of(), restarts.recorded())));
       return;
     }
     Restarts.Verdict verdict = restarts.judge(replica, node.nanos());
@@ -270,7 +272,7 @@ final class ControllerLeader {
     news.addAll(epochNews);
     epochNews.clear();
     if (!changes.isEmpty() || !answers.isEmpty() || !news.isEmpty() || !restarts.isRecorded()) {
-      replica.propose(Controller.encode(changes, outcomes, restarts.current()));
+      replica.propose(ByteWriter.holding(Controller.encode(changes, outcomes, restarts.current())));
     }
   }
 

@@ -16,7 +16,8 @@ class SampleTest {
     Sample sample = new Sample();
     for (int i = 0; i < 2_000; i++) {
       Message message = Message.of(("%0" + length + "d").formatted(i), "", new byte[0]);
-      sample.add(i, Records.encode(new MessageId(1, i), message));
+      byte[] record = Records.encode(new MessageId(1, i), message);
+sample.add(i, record, 0, record.length);
     }
 
     assertThat(sample.hotKeys(kept).getFirst().messagesPerSecond()).isEqualTo(1);

@@ -12,6 +12,7 @@ import dev.braid.log.store.Commit;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.MemberChange;
 import dev.braid.log.store.Tail;
+import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.ReplicaId;
 import io.microraft.RaftNode;
@@ -212,7 +213,7 @@ public final class Raft {
     return isLeader() && state.commitIndex() == tail.last().index() && transfer() == null;
   }
 
-  public void propose(Entry.Kind kind, byte[] body) {
+  public void propose(Entry.Kind kind, ByteWriter body) {
     check(isAtRest(), "one entry is proposed at a time");
     storage.proposing = body;
     check(isAccepted(node.replicate(kind)), "a leader at rest takes an entry");

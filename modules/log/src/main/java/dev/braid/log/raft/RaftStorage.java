@@ -9,6 +9,7 @@ import dev.braid.log.store.Commit;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.MemberChange;
 import dev.braid.log.store.Tail;
+import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.ReplicaId;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
@@ -46,7 +47,7 @@ final class RaftStorage implements RaftStore, StateMachine {
   private final Supplier<Commit> commit;
 
   /** The body of the entry being proposed. */
-  byte[] proposing;
+  ByteWriter proposing;
 
   /** The entries of the request being handled, if one is. */
   List<Entry> arriving = List.of();
@@ -167,10 +168,11 @@ final class RaftStorage implements RaftStore, StateMachine {
     if (!arriving.isEmpty()) {
       tail.append(arriving.get((int) (point.index() - arriving.getFirst().index())));
     } else if (handle.getOperation() instanceof UpdateRaftGroupMembersOp change) {
-      tail.create(point, commit.get(), Entry.Kind.MEMBERS, bodyOf(change));
+      tail.create(point, commit.get(), Entry.Kind.MEMBERS, ByteWriter.holding(bodyOf(change)));
     } else {
       Entry.Kind kind = (Entry.Kind) handle.getOperation();
-      tail.create(point, commit.get(), kind, kind == Entry.Kind.DATA ? proposing : NO_BODY);
+      tail.create(
+          point, commit.get(), kind, kind == Entry.Kind.DATA ? proposing : new ByteWriter(0));
     }
   }
 

@@ -12,6 +12,7 @@ import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Tail;
+import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ReplicaId;
@@ -249,7 +250,7 @@ final class OpenLog implements Raft.Owner {
     boolean due = tail.openNanos() > MOST_OPEN_NANOS || wouldBeTooLarge(0);
     if (due && canPropose() && availableBytes() > 0) {
       tail.closeSoon();
-      raft.propose(Entry.Kind.TERM, new byte[0]);
+      raft.propose(Entry.Kind.TERM, new ByteWriter(0));
     }
   }
 
@@ -309,9 +310,9 @@ final class OpenLog implements Raft.Owner {
             < context.settings().cacheBytes() + machine.bufferBytes(UNSYNCED_BYTES);
   }
 
-  void propose(byte[] body) {
+  void propose(ByteWriter body) {
     check(canPropose(), "only a serving leader at rest proposes");
-    if (wouldBeTooLarge(body.length)) {
+    if (wouldBeTooLarge(body.size())) {
       tail.closeSoon();
     }
     raft.propose(Entry.Kind.DATA, body);

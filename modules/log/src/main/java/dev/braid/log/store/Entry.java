@@ -62,6 +62,7 @@ public final class Entry {
   int at;
   byte[] frame;
 
+  /** Its checksum must be known to be sound. */
   private Entry(int log, byte[] frame) {
     ByteReader in = new ByteReader(frame);
     in.skip(4);
@@ -76,11 +77,8 @@ public final class Entry {
     closes = (flags & 1) != 0;
     format = flags >> 1 == 0 ? Format.OLDEST : flags >> 1;
     in.skip(Commit.SLOTS_BYTES);
-    if (length != frame.length
-        || owner != log
-        || commitIndex >= index
-        || !Checksum.isStamped(frame, 0, length)) {
-      throw new MalformedException("not a frame of log " + log);
+    if (length != frame.length || owner != log || commitIndex >= index) {
+      throw notOf(log);
     }
     if (!Format.isKnown(format) || kindNumber >= KINDS.size()) {
       throw unreadable(frame, "no kind of entry is numbered " + kindNumber);
@@ -105,15 +103,28 @@ public final class Entry {
    * OtherFormatException} if it is, and is not understood.
    */
   public static Entry parse(int log, byte[] frame) {
+    if (!Checksum.isStamped(frame, 0, frame.length)) {
+      throw notOf(log);
+    }
     return new Entry(log, frame);
   }
 
+  private static MalformedException notOf(int log) {
+    return new MalformedException("not a frame of log " + log);
+  }
+
   static Entry create(
-      int log, Point point, Commit commit, long secret, Kind kind, boolean closes, byte[] body) {
-    check(body.length <= MAX_BODY_BYTES, "an entry can be replicated", body.length, MAX_BODY_BYTES);
-    ByteWriter out = new ByteWriter(HEADER_BYTES + body.length);
+      int log,
+      Point point,
+      Commit commit,
+      long secret,
+      Kind kind,
+      boolean closes,
+      ByteWriter body) {
+    check(body.size() <= MAX_BODY_BYTES, "an entry can be replicated", body.size(), MAX_BODY_BYTES);
+    ByteWriter out = new ByteWriter(HEADER_BYTES);
     out.int32(0)
-        .int32(HEADER_BYTES + body.length)
+        .int32(HEADER_BYTES + body.size())
         .int32(log)
         .int64(point.index())
         .int32(point.term());
@@ -122,7 +133,7 @@ public final class Entry {
         .int8(KINDS.indexOf(kind))
         .int8(Format.CURRENT << 1 | (closes ? 1 : 0));
     commit.writeSlots(out, point.index());
-    return new Entry(log, Checksum.stamp(out.raw(body, 0, body.length).finish()));
+    return new Entry(log, Checksum.stamp(body.finishBehind(out.finish())));
   }
 
   /** Reads this entry's frame back, off the loop. Empty if something else is there. */

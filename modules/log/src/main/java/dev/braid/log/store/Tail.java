@@ -6,6 +6,7 @@ import dev.braid.log.LogSettings;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
+import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.port.Folder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -121,12 +122,12 @@ public final class Tail {
   }
 
   /** Writes a new entry, as leader. */
-  public void create(Point point, Commit commit, Entry.Kind kind, byte[] body) {
+  public void create(Point point, Commit commit, Entry.Kind kind, ByteWriter body) {
     LogSettings settings = context.settings();
     // MicroRaft forgets entries at multiples of its interval, so a checkpoint must fall on each.
     boolean closes =
         closeSoon
-            || at + body.length >= settings.segmentBytes()
+            || at + body.size() >= settings.segmentBytes()
             || point.index() % settings.tailEntries() == 0;
     append(Entry.create(context.log(), point, commit, secret(), kind, closes, body));
   }

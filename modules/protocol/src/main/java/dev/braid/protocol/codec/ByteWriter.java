@@ -10,6 +10,8 @@ public final class ByteWriter {
   /** An array this long is copied only once, straight into the result. */
   private static final int LOAN_BYTES = 96;
 
+  private static final byte[] NOTHING = {};
+
   /**
    * An array that is not copied until {@link #finish}, and the index of {@code bytes} at which it
    * belongs.
@@ -18,7 +20,7 @@ public final class ByteWriter {
 
   private byte[] bytes;
   private int size;
-  private List<Loan> loans;
+  private List<Loan> loans = List.of();
   private int lentBytes;
 
   public ByteWriter() {
@@ -27,6 +29,14 @@ public final class ByteWriter {
 
   public ByteWriter(int capacity) {
     bytes = new byte[capacity];
+  }
+
+  /** One that has written these bytes, which must not change. */
+  public static ByteWriter holding(byte[] written) {
+    ByteWriter out = new ByteWriter(0);
+    out.bytes = written;
+    out.size = written.length;
+    return out;
   }
 
   public int size() {
@@ -79,7 +89,7 @@ public final class ByteWriter {
     if (length < LOAN_BYTES) {
       return raw(source, from, length);
     }
-    loans = loans == null ? new ArrayList<>(1) : loans;
+    loans = loans.isEmpty() ? new ArrayList<>(1) : loans;
     loans.add(new Loan(size, source, from, length));
     lentBytes += length;
     return this;
@@ -106,26 +116,23 @@ public final class ByteWriter {
 
   /** As {@link #finish}, but with no copy to trim it. */
   public ByteSlice slice() {
-    return loans == null ? new ByteSlice(bytes, 0, size) : ByteSlice.of(finish());
+    return loans.isEmpty() ? new ByteSlice(bytes, 0, size) : ByteSlice.of(finish());
   }
 
   /** What was written. The writer must not be used again. */
   public byte[] finish() {
-    if (loans == null) {
+    if (loans.isEmpty()) {
       return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     }
-    return copyInto(new byte[size()], 0);
+    return finishBehind(NOTHING);
   }
 
-  /** As {@link #finish}, but behind a header. */
+  /** As {@link #finish}, in one array with a header. */
   public byte[] finishBehind(byte[] header) {
-    return copyInto(Arrays.copyOf(header, header.length + size()), header.length);
-  }
-
-  private byte[] copyInto(byte[] whole, int at) {
+    byte[] whole = Arrays.copyOf(header, header.length + size());
     int from = 0;
-    int to = at;
-    for (Loan loan : loans == null ? List.<Loan>of() : loans) {
+    int to = header.length;
+    for (Loan loan : loans) {
       System.arraycopy(bytes, from, whole, to, loan.at - from);
       to += loan.at - from;
       System.arraycopy(loan.source, loan.from, whole, to, loan.length);

@@ -5,6 +5,7 @@ import dev.braid.log.replica.Replica;
 import dev.braid.log.replica.StateMachine;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.Violation;
@@ -114,7 +115,7 @@ final class Tally implements StateMachine {
     if (waiting != null && replica.canPropose()) {
       proposed = waiting;
       waiting = null;
-      replica.propose(proposed);
+      replica.propose(ByteWriter.holding(proposed));
     }
   }
 }
