@@ -17,7 +17,7 @@ class SampleTest {
     for (int i = 0; i < 2_000; i++) {
       Message message = Message.of(("%0" + length + "d").formatted(i), "", new byte[0]);
       byte[] record = Records.encode(new MessageId(1, i), message);
-sample.add(i, record, 0, record.length);
+      sample.add(i, record, 0, record.length);
     }
 
     assertThat(sample.hotKeys(kept).getFirst().messagesPerSecond()).isEqualTo(1);
