@@ -34,10 +34,14 @@ final class Window {
     return sends < WIDEST;
   }
 
-  /** A backlog moves here from a sealed lane, where it had one such window for so many lanes. */
+  /**
+   * A backlog moves here from a sealed lane, where it had one such window for so many lanes. It
+   * starts with half, since every producer's backlog comes at once, and the whole had been
+   * queueing.
+   */
   void inherit(Window sealed, int lanes) {
     if (sealed.isNarrowed()) {
-      sends = Math.min(sends, Math.max(1, sealed.sends / lanes));
+      sends = Math.min(sends, Math.max(1, sealed.sends / lanes / 2));
       mayLeap &= sealed.mayLeap;
     }
   }
