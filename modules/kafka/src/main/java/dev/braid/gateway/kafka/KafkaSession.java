@@ -1,0 +1,224 @@
+package dev.braid.gateway.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.gateway.kafka.KafkaConnection.Response;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.RequestHeader;
+
+/** Answers the requests of one connection. */
+final class KafkaSession {
+  static final String NOT_AUTHENTICATED =
+      "it has shown no certificate or token that the rules know";
+  static final int MAX_TOPICS = 256;
+
+  private static final String SASL_MECHANISM = "PLAIN";
+  private static final SecureRandom PRODUCER_IDS = new SecureRandom();
+
+  /** A topic's producer, with its map and its connections to nodes. */
+  private static final int WRITER_BYTES = 32 << 10;
+
+  /** One batch's place in a response. */
+  private static final int RESULT_BYTES = 512;
+
+  private final KafkaConnection connection;
+  private final PortThread thread;
+  private final TopicLookup topics;
+  private final Map<String, TopicWriter> writers = new HashMap<>();
+
+  /** What is left of the present Produce request. Each batch waits for room to be decoded. */
+  private final Queue<Runnable> batches = new ArrayDeque<>();
+
+  /** Once a batch's header is unreadable, no later batch can be known to be the next. */
+  private Rejection unreadable;
+
+  private String software = "one with no name";
+  private boolean sendsWithoutAcks;
+
+  KafkaSession(KafkaConnection connection, PortThread thread) {
+    this.connection = connection;
+    this.thread = thread;
+    this.topics = new TopicLookup(connection, thread);
+  }
+
+  /** The client's name and version. */
+  String software() {
+    return software;
+  }
+
+  boolean hasBatches() {
+    return !batches.isEmpty();
+  }
+
+  void takeBatch() {
+    batches.remove().run();
+  }
+
+  boolean sendsWithoutAcks() {
+    return sendsWithoutAcks;
+  }
+
+  boolean isLookingUpTopics() {
+    return topics.isBusy();
+  }
+
+  void handle(KafkaRequest request, Response response) {
+    RequestHeader header = request.header();
+    Consumer<ApiMessage> answer = body -> response.complete(KafkaRequest.encode(header, body));
+    switch (request.body()) {
+      case ApiVersionsRequestData it -> response.complete(request.versionsResponse(greet(it)));
+      case SaslHandshakeRequestData it -> answer.accept(handshake(it));
+      case SaslAuthenticateRequestData it -> answer.accept(authenticate(it));
+      case ApiMessage _ when !connection.hasAuthenticated() && !connection.authenticate("") ->
+          connection.refuse(NOT_AUTHENTICATED);
+      case MetadataRequestData it -> topics.describe(it, !writers.isEmpty(), answer);
+      case InitProducerIdRequestData it -> answer.accept(newProducerId(it));
+      case ProduceRequestData it -> produce(it, request.isWhole(), response, answer);
+      case FindCoordinatorRequestData it -> answer.accept(Refusals.of(it, header.apiVersion()));
+      case FetchRequestData it -> answer.accept(Refusals.of(it));
+      default -> throw new IllegalStateException(header.apiKey() + " is parsed but not served");
+    }
+  }
+
+  /**
+   * Whether to offer it a producer ID. An untrusted client is refused at its first batch, where the
+   * error has a text; some would take a missing offer as leave to go on without idempotence. But
+   * librdkafka shows no such text, and does say that it cannot be idempotent without the offer.
+   */
+  private boolean greet(ApiVersionsRequestData request) {
+    String given = request.clientSoftwareName() + " " + request.clientSoftwareVersion();
+    software = given.matches("[!-~]{1,100} [!-~]{1,100}") ? given : software;
+    return TrustedClients.ALL.contains(software) || !software.contains("rdkafka");
+  }
+
+  private static SaslHandshakeResponseData handshake(SaslHandshakeRequestData request) {
+    boolean known = request.mechanism().equals(SASL_MECHANISM);
+    return new SaslHandshakeResponseData()
+        .setMechanisms(List.of(SASL_MECHANISM))
+        .setErrorCode((known ? Errors.NONE : Errors.UNSUPPORTED_SASL_MECHANISM).code());
+  }
+
+  /** PLAIN's password is a token, which names the principal. The user name is ignored. */
+  private SaslAuthenticateResponseData authenticate(SaslAuthenticateRequestData request) {
+    String plain = new String(request.authBytes(), UTF_8);
+    String password = plain.substring(plain.lastIndexOf('\0') + 1);
+    SaslAuthenticateResponseData response = new SaslAuthenticateResponseData();
+    if (connection.hasAuthenticated()) {
+      return response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code());
+    } else if (connection.authenticate(password)) {
+      return response;
+    }
+    return response
+        .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
+        .setErrorMessage("the password must be a token that Braid's access rules know");
+  }
+
+  /** Nothing is recorded: the ID only becomes part of a producer's name. */
+  private static InitProducerIdResponseData newProducerId(InitProducerIdRequestData request) {
+    return request.transactionalId() != null
+        ? Refusals.ofTransactionalId()
+        : new InitProducerIdResponseData().setProducerId(PRODUCER_IDS.nextLong() >>> 1);
+  }
+
+  private void produce(
+      ProduceRequestData request, boolean isWhole, Response response, Consumer<ApiMessage> answer) {
+    boolean acks = request.acks() != 0;
+    sendsWithoutAcks |= !acks;
+    ProduceAnswer results =
+        new ProduceAnswer(
+            acks ? answer : _ -> response.complete(ByteBuffer.allocate(0)),
+            rejection -> connection.report(rejection.error.name(), rejection.getMessage()));
+    for (TopicProduceData topic : request.topicData()) {
+      for (PartitionProduceData partition : topic.partitionData()) {
+        response.hold(RESULT_BYTES + topic.name().length());
+        TopicWriter.Listener result = results.expect(topic.name(), partition.index());
+        batches.add(
+            () -> {
+              BatchDecoder decoder = new BatchDecoder(thread.decompressor);
+              try {
+                writerOf(request, topic.name(), partition.index())
+                    .write(batchOf(partition, isWhole), decoder, result);
+              } catch (Rejection rejection) {
+                connection.penalise(decoder.costBytes());
+                result.onRejected(rejection);
+              }
+            });
+      }
+    }
+    results.endOfRequest();
+  }
+
+  private KafkaBatch batchOf(PartitionProduceData partition, boolean isWhole) throws Rejection {
+    if (unreadable != null) {
+      throw unreadable;
+    }
+    KafkaBatch batch;
+    try {
+      batch =
+          KafkaBatch.of(
+              partition.records() instanceof MemoryRecords it ? it : MemoryRecords.EMPTY, isWhole);
+    } catch (Rejection e) {
+      unreadable = new Rejection(e.error, "an earlier batch was refused: " + e.getMessage());
+      connection.closeSoon();
+      throw e;
+    }
+    if (batch.producer() != null && !TrustedClients.ALL.contains(software)) {
+      throw Refusals.ofIdempotence(software);
+    }
+    return batch;
+  }
+
+  private TopicWriter writerOf(ProduceRequestData request, String topic, int partition)
+      throws Rejection {
+    if (request.transactionalId() != null) {
+      throw Rejection.invalid(Refusals.NO_TRANSACTIONS);
+    } else if (partition != 0) {
+      throw new Rejection(Errors.UNKNOWN_TOPIC_OR_PARTITION, "every topic has one partition");
+    }
+    TopicWriter writer = writers.get(topic);
+    if (writer == null) {
+      if (!TopicLookup.isValidName(topic)) {
+        throw new Rejection(Errors.INVALID_TOPIC_EXCEPTION, "that is not a topic's name");
+      } else if (writers.size() == MAX_TOPICS) {
+        throw new Rejection(
+            Errors.POLICY_VIOLATION, "a connection may write to " + MAX_TOPICS + " topics");
+      }
+      connection.charge(WRITER_BYTES);
+      writer = new TopicWriter(connection, thread, topic);
+      thread.producers.clients().incrementAndGet();
+      writers.put(topic, writer);
+    }
+    return writer;
+  }
+
+  void close() {
+    topics.close();
+    writers.values().forEach(TopicWriter::close);
+    thread.producers.clients().addAndGet(-writers.size());
+    writers.clear();
+    batches.clear();
+  }
+}

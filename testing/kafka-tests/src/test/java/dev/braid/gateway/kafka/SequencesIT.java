@@ -1,0 +1,158 @@
+package dev.braid.gateway.kafka;
+
+import static dev.braid.gateway.kafka.RawClient.batch;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.kafka.common.protocol.Errors.CORRUPT_MESSAGE;
+import static org.apache.kafka.common.protocol.Errors.INVALID_PRODUCER_EPOCH;
+import static org.apache.kafka.common.protocol.Errors.INVALID_RECORD;
+import static org.apache.kafka.common.protocol.Errors.MESSAGE_TOO_LARGE;
+import static org.apache.kafka.common.protocol.Errors.NONE;
+import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+import static org.apache.kafka.common.protocol.Errors.REQUEST_TIMED_OUT;
+import static org.apache.kafka.common.protocol.Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Retries, gaps and late batches, one at a time, on connections to several gateways. */
+@Timeout(120)
+class SequencesIT {
+  @RegisterExtension static final KafkaCluster cluster = new KafkaCluster(3, false);
+
+  private final String topic = cluster.newTopic(1);
+
+  @Test
+  void aRetryAtAnotherGatewayAfterASplitIsStoredOnce() throws IOException {
+    MemoryRecords keyed = batch(7, 0, IntStream.range(0, 200).mapToObj(i -> "key-" + i).toList());
+    SimpleRecord[] same = new SimpleRecord[100];
+    Arrays.fill(same, new SimpleRecord(new byte[1]));
+    var keyless = MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 200, same);
+    for (int node = 1; node <= 3; node++) {
+      try (RawClient client = connect(node)) {
+        assertThat(client.produce(topic, keyed, keyless)).containsExactly(NONE, NONE);
+      }
+      cluster.admin.splitLane(cluster.openLanes(topic).getFirst().id(), 4);
+    }
+    assertThat(cluster.stored(topic)).hasSize(300);
+  }
+
+  @Test
+  void aClientThatIsNotListedIsRefusedIdempotenceAndNothingElse() throws IOException {
+    for (boolean hasName : List.of(true, false)) {
+      try (RawClient client = new RawClient(cluster.port(1))) {
+        if (hasName) {
+          client.callItself("apache-kafka-java", "4.4.0-patched");
+        }
+        assertThat(client.produce(topic, one(0, 0, "refused")))
+            .containsExactly(UNSUPPORTED_FOR_MESSAGE_FORMAT);
+        assertThat(client.lastError)
+            .contains(hasName ? "4.4.0-patched" : "no name", "enable.idempotence=false");
+        assertThat(client.produce(topic, plain("taken"))).containsExactly(NONE);
+      }
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("taken", "taken");
+  }
+
+  @Test
+  void onOneConnectionOnlyTheNextBatchOrATrueRepeatIsAcknowledged() throws IOException {
+    try (RawClient client = connect(1)) {
+      assertThat(client.produce(topic, one(0, 6, "b"), one(0, 5, "a"), one(0, 6, "b")))
+          .as("until the oldest is retried")
+          .containsOnly(REQUEST_TIMED_OUT);
+      assertThat(client.produce(topic, one(0, 5, "a"), one(0, 6, "b"), one(0, 5, "a")))
+          .containsOnly(NONE);
+      assertThat(client.produce(topic, one(0, 6, "other"), one(0, 4, "older")))
+          .containsOnly(INVALID_RECORD);
+      assertThat(client.lastError).contains("sequence 4 does not rise: 7 is due");
+      assertThat(client.produce(topic, one(0, 8, "gap"), one(1, 1, "ahead")))
+          .containsOnly(OUT_OF_ORDER_SEQUENCE_NUMBER);
+      assertThat(client.produce(topic, one(1, 0, "c"), one(0, 7, "fenced"), plain("d")))
+          .containsExactly(NONE, INVALID_PRODUCER_EPOCH, NONE);
+      assertThat(client.produce(topic, one(1, 1, "e"), batch(2, 0, List.of("f"))))
+          .containsOnly(NONE);
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("a", "b", "c", "d", "e", "f");
+  }
+
+  @Test
+  void aProducerThatReturnsAfterAnotherWasRejectedIsJudgedByItsLanes() throws IOException {
+    MemoryRecords tooLarge = batch(2, 0, List.of("x".repeat(600_000)));
+    try (RawClient client = connect(1)) {
+      assertThat(client.produce(topic, one(0, 0, "a"), tooLarge, one(0, 0, "other")))
+          .containsExactly(NONE, MESSAGE_TOO_LARGE, INVALID_RECORD);
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("a");
+  }
+
+  /** The late one reuses a sequence, fills a gap, or is of an epoch that has ended. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "1, 0"})
+  void aBatchThatAnotherGatewayHasPassedGetsAnError(int epoch, int sequence) throws IOException {
+    try (RawClient stale = connect(1);
+        RawClient current = connect(2)) {
+      stale.produce(topic, one(0, 0, "created"));
+      MemoryRecords next = one(epoch, sequence, "captured");
+      assertThat(current.produce(topic, next, next)).endsWith(NONE);
+      assertThat(stale.produce(topic, one(0, 1, "authorized"))).containsExactly(INVALID_RECORD);
+      assertThat(stale.lastError).contains("does not rise");
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("created", "captured");
+  }
+
+  /** Otherwise the second would pass for the connection's first, and the retry for a duplicate. */
+  @Test
+  void noBatchOvertakesOneThatWasDamagedOnItsWay() throws IOException {
+    MemoryRecords damaged = one(0, 0, "a");
+    damaged.buffer().put(damaged.sizeInBytes() - 2, (byte) '?');
+    try (RawClient client = connect(1)) {
+      assertThat(client.produce(topic, damaged, one(0, 1, "b"))).containsOnly(CORRUPT_MESSAGE);
+    }
+    try (RawClient client = connect(1)) {
+      assertThat(client.produce(topic, one(0, 0, "a"), one(0, 1, "b"))).containsOnly(NONE);
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("a", "b");
+  }
+
+  @Test
+  void aGatewayThatWakesFromALongPauseDropsWhatWaitsInItsSockets() throws Exception {
+    try (RawClient client = connect(3)) {
+      client.produce(topic, plain("before"));
+      cluster.processes.node(3).pause();
+      client.send(RawClient.request(topic, plain("late")), RawClient.PRODUCE_VERSION);
+      Thread.sleep(5_500);
+      cluster.processes.node(3).resume();
+      assertThatThrownBy(client::receive).isInstanceOf(IOException.class);
+    }
+    cluster.awaitHealthy();
+    assertThat(cluster.storedValues(topic)).containsExactly("before");
+  }
+
+  private static MemoryRecords one(int epoch, int sequence, String value) {
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE, 1, (short) epoch, sequence, record(value));
+  }
+
+  private static MemoryRecords plain(String value) {
+    return MemoryRecords.withRecords(Compression.NONE, record(value));
+  }
+
+  private static SimpleRecord record(String value) {
+    return new SimpleRecord(0, "merchant".getBytes(UTF_8), value.getBytes(UTF_8));
+  }
+
+  private static RawClient connect(int node) throws IOException {
+    return new RawClient(cluster.port(node)).callItself("apache-kafka-java", "4.4.0");
+  }
+}
