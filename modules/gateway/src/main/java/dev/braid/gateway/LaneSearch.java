@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import java.util.PriorityQueue;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.gateway.RecordFinder.Doubt;
@@ -32,15 +33,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Looks for records in every lane that has lately owned their positions. The lanes take turns, and
- * each is read from its end backwards, in windows that double.
+ * each is read from its end backwards, in windows that grow. A resent record is usually seconds old,
+ * so a lane joins the turns later the longer ago it was sealed: after one turn for a second, and ten for a hundred.
  */
 final class LaneSearch {
   private static final Logger LOG = LoggerFactory.getLogger(LaneSearch.class);
 
-  private static final int CONCURRENT_READS = 4;
+  private static final int CONCURRENT_READS = 8;
   private static final int MIN_CALLS = 128;
   private static final long CALL_TIMEOUT_NANOS = 2 * Clock.SECOND;
-  private static final long FIRST_WINDOW_RECORDS = 1_024;
+  private static final long FIRST_WINDOW_RECORDS = 256;
   private static final long PAST_THE_END = Long.MAX_VALUE;
 
   private final Host host;
@@ -57,7 +59,7 @@ final class LaneSearch {
   /** How many missing records each position has. */
   private final NavigableMap<Long, Integer> positions = new TreeMap<>();
 
-  private final Queue<Cursor> cursors = new ArrayDeque<>();
+  private final Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingDouble(it -> it.turn));
   private int reading;
   private int calls;
 
@@ -85,15 +87,15 @@ final class LaneSearch {
   }
 
   private void addCursors(ClusterView view, int topic) {
-    Set<Long> sealedLongAgo =
-        view.seals().stream()
-            .filter(seal -> seal.timeMillis() < sinceMillis)
-            .flatMap(seal -> seal.parents().stream())
-            .collect(Collectors.toSet());
-    view.lanes().stream()
-        .filter(lane -> lane.topic() == topic && !sealedLongAgo.contains(lane.id()))
-        .sorted(Comparator.comparingInt(LaneInfo::epoch).reversed())
-        .forEach(lane -> cursors.add(new Cursor(lane)));
+    Map<Long, Long> sealedAt = new HashMap<>();
+    view.seals().forEach(seal -> seal.parents().forEach(it -> sealedAt.put(it, seal.timeMillis())));
+    long now = host.loop().wallMillis();
+    for (LaneInfo lane : view.lanes()) {
+      long endMillis = Math.min(now, sealedAt.getOrDefault(lane.id(), now));
+      if (lane.topic() == topic && endMillis >= sinceMillis) {
+        cursors.add(new Cursor(lane, Math.sqrt((now - endMillis) / 1e3)));
+      }
+    }
   }
 
   private void call(Operation operation, Consumer<Result> then) {
@@ -164,8 +166,10 @@ final class LaneSearch {
     long offset = PAST_THE_END;
     long nextWindowRecords = FIRST_WINDOW_RECORDS;
     boolean isLastWindow;
+ double turn;
 
-    Cursor(LaneInfo lane) {
+    Cursor(LaneInfo lane, double firstTurn) {
+this.turn = firstTurn;
       this.lane = lane;
     }
 
@@ -185,6 +189,7 @@ final class LaneSearch {
     }
 
     void onPage(Page page) {
+ turn += offset == PAST_THE_END ? 0 : 1;
       for (Delivery stored : page.deliveries()) {
         isLastWindow |= stored.timeMillis() < sinceMillis;
         match(stored);
@@ -198,7 +203,7 @@ final class LaneSearch {
       end = Math.min(start, page.to());
       start = Math.max(0, end - nextWindowRecords);
       offset = start;
-      nextWindowRecords *= 2;
+      nextWindowRecords *= 4;
       if (!isLastWindow && start < end) {
         cursors.add(this);
       }
