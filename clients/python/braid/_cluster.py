@@ -26,6 +26,10 @@ _OPTIONS = [("grpc.use_local_subchannel_pool", 1)]
 # gRPC reports a connection that breaks under a stream in any of the last three ways.
 _RETRIABLE = {"UNAVAILABLE", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN"}
 
+# One gateway may have an old copy of the rules, so these are believed only from several.
+_DENIALS = {"UNAUTHENTICATED", "PERMISSION_DENIED"}
+_DENIALS_TO_BELIEVE = 3
+
 
 class Cluster:
     """Where the gateways are, and who the caller is. It holds no connection.
@@ -60,6 +64,8 @@ class Gateways:
     def __init__(self, cluster: Cluster) -> None:
         self._folder = cluster.credentials
         self._addresses = itertools.cycle(random.sample(cluster.addresses, len(cluster.addresses)))
+        self._denials_to_believe = min(_DENIALS_TO_BELIEVE, len(cluster.addresses))
+        self._denials = 0
         self.failures = 0
         """In a row. A stream that works sets it to 0."""
         self.trouble = "no gateway has answered"
@@ -70,7 +76,8 @@ class Gateways:
         try:
             self._call(address, method, stream)
         except BraidError as e:
-            if e.code not in _RETRIABLE:
+            self._denials = (self._denials if self.failures else 0) + (e.code in _DENIALS)
+            if e.code not in _RETRIABLE | _DENIALS or self._denials == self._denials_to_believe:
                 raise
             self.failures += 1
             self.trouble = f"{address}: {e}"

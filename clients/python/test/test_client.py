@@ -10,7 +10,11 @@ import subprocess
 import threading
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
+
+import grpc
 
 import braid
 import braid.aio
@@ -174,6 +178,19 @@ class MistakesTest(unittest.TestCase):
         with self.assertRaisesRegex(SendError, "DEADLINE_EXCEEDED"):
             without_tls = Cluster(os.environ["SECURE_GATEWAY"])
             Producer(without_tls, "payments", ProducerOptions(deadline=0.5)).send(PAYMENT).result()
+
+    def test_one_gateways_denial_is_not_believed(self):
+        def deny(requests, context):
+            context.abort(grpc.StatusCode.PERMISSION_DENIED, "by an old copy of the rules")
+
+        methods = {"Produce": grpc.stream_stream_rpc_method_handler(deny)}
+        stale = grpc.server(ThreadPoolExecutor(), [grpc.method_handlers_generic_handler("braid.v1.Braid", methods)])
+        both = Cluster(f"127.0.0.1:{stale.add_insecure_port('127.0.0.1:0')}, {os.environ['GATEWAY']}")
+        stale.start()
+        self.addCleanup(stale.stop, None)
+        command("topic", "create", "python-denied")
+        with mock.patch("random.sample", lambda it, _: it), Producer(both, "python-denied") as producer:
+            self.assertEqual(producer.send(PAYMENT).result().status, Status.STORED)
 
     def test_a_certificate_or_a_token_names_the_principal(self):
         shop = Path(shutil.copytree("secure/credentials/shop", "python-shop"))

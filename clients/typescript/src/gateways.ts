@@ -23,6 +23,10 @@ const OPTIONS = {
 /** gRPC reports a connection that breaks under a stream in any of the last three ways. */
 const RETRIABLE = ["UNAVAILABLE", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN"];
 
+/** One gateway may have an old copy of the rules, so these are believed only from several. */
+const DENIALS = ["UNAUTHENTICATED", "PERMISSION_DENIED"];
+const DENIALS_TO_BELIEVE = 3;
+
 export const parseBatch = (API["braid.v1.Batch"] as MessageTypeDefinition<object, Batch__Output>).deserialize;
 
 /** One call. Its listener hears nothing once it has ended. */
@@ -47,6 +51,7 @@ export class Gateways {
   readonly #folder?: string;
   readonly #addresses: string[];
   #turn = 0;
+  #denials = 0;
 
   constructor({ addresses, options }: Cluster) {
     const left = [...addresses];
@@ -85,7 +90,11 @@ export class Gateways {
 
   #onEnded(address: string, reason: BraidError): void {
     if (reason.code === "OK") return;
-    if (!RETRIABLE.includes(reason.code)) throw reason;
+    if (!this.failures) this.#denials = 0;
+    const isFinal = DENIALS.includes(reason.code)
+      ? ++this.#denials >= Math.min(DENIALS_TO_BELIEVE, this.#addresses.length)
+      : !RETRIABLE.includes(reason.code);
+    if (isFinal) throw reason;
     this.trouble = `${address}: ${reason.message}`;
     if (++this.failures > 1 && Number.isInteger(Math.log2(this.failures))) {
       this.logger.warn("braid: trying the next gateway, after", this.trouble);

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
+import { createServer as createHttp2Server } from "node:http2";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { pipeline } from "node:stream/promises";
 import { test } from "node:test";
@@ -135,6 +136,16 @@ test("errors name their causes", async () => {
   await assert.rejects(read("nowhere", 1), { code: "NOT_FOUND" });
   const withoutTls = new Producer(new Cluster(SECURE_GATEWAY), "payments", { deadlineMillis: 500 });
   await assert.rejects(withoutTls.send(PAYMENT), { code: "DEADLINE_EXCEEDED" });
+});
+
+test("one gateway's denial is not believed", async (context) => {
+  const denial = { "content-type": "application/grpc", "grpc-status": 7 };
+  const stale = createHttp2Server().on("stream", (stream) => stream.respond(denial, { endStream: true }));
+  await once(stale.listen(0, "127.0.0.1").unref(), "listening");
+  context.mock.method(Math, "random", () => 0);
+  const both = new Cluster(`127.0.0.1:${(stale.address() as AddressInfo).port}, ${GATEWAY}`);
+  await using producer = new Producer(both, newTopic("denied"));
+  assert.equal((await producer.send(PAYMENT)).status, "stored");
 });
 
 test("a certificate or a token names the principal", async () => {

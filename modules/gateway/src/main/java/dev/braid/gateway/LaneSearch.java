@@ -1,6 +1,5 @@
 package dev.braid.gateway;
 
-import java.util.PriorityQueue;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.gateway.RecordFinder.Doubt;
@@ -15,7 +14,6 @@ import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,18 +21,19 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Looks for records in every lane that has lately owned their positions. The lanes take turns, and
- * each is read from its end backwards, in windows that grow. A resent record is usually seconds old,
- * so a lane joins the turns later the longer ago it was sealed: after one turn for a second, and ten for a hundred.
+ * each is read from its end backwards, in windows that grow. A resent record is usually seconds
+ * old, so a lane joins the turns later the longer ago it was sealed: after one turn for a second,
+ * and ten for a hundred.
  */
 final class LaneSearch {
   private static final Logger LOG = LoggerFactory.getLogger(LaneSearch.class);
@@ -59,7 +58,8 @@ final class LaneSearch {
   /** How many missing records each position has. */
   private final NavigableMap<Long, Integer> positions = new TreeMap<>();
 
-  private final Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingDouble(it -> it.turn));
+  private final Queue<Cursor> cursors =
+      new PriorityQueue<>(Comparator.comparingDouble(it -> it.turn));
   private int reading;
   private int calls;
 
@@ -166,10 +166,10 @@ final class LaneSearch {
     long offset = PAST_THE_END;
     long nextWindowRecords = FIRST_WINDOW_RECORDS;
     boolean isLastWindow;
- double turn;
+    double turn;
 
     Cursor(LaneInfo lane, double firstTurn) {
-this.turn = firstTurn;
+      this.turn = firstTurn;
       this.lane = lane;
     }
 
@@ -189,7 +189,7 @@ this.turn = firstTurn;
     }
 
     void onPage(Page page) {
- turn += offset == PAST_THE_END ? 0 : 1;
+      turn += offset == PAST_THE_END ? 0 : 1;
       for (Delivery stored : page.deliveries()) {
         isLastWindow |= stored.timeMillis() < sinceMillis;
         match(stored);

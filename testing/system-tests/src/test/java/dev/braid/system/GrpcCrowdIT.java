@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.gateway.grpc.v1.Batch;
+import dev.braid.gateway.grpc.v1.BraidGrpc;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.Launch;
+import dev.braid.server.security.Authority;
 import dev.braid.system.GrpcClients.Client;
 import dev.braid.system.GrpcClients.Consuming;
+import io.grpc.Status;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A thousand workers, each on its own connection, at one gateway with the smallest usual heap. */
+/** Thousands of streams at one gateway. Each worker has its own connection. */
 @Tag("slow")
 class GrpcCrowdIT {
   private static final int WORKERS = 1_000;
@@ -36,7 +43,7 @@ class GrpcCrowdIT {
   private final CompletableFuture<Void> handlersMayReturn = new CompletableFuture<>();
 
   @Test
-  void theyAllJoinAndDrainABacklogWithinTheBudgetAndShutNoProducerOut() {
+  void aThousandWorkersDrainABacklogWithinTheBudgetAndShutNoProducerOut() {
     cluster.start(
         1,
         Launch.DEFAULT.withSettings(Map.of("grpc", "on")).withJvmFlags(_ -> List.of("-Xmx600m")));
@@ -65,6 +72,35 @@ class GrpcCrowdIT {
 
     handlersMayReturn.complete(null);
     Wait.until(() -> assertThat(handled.size()).isEqualTo(GROUPS * (MESSAGES + 1)));
+  }
+
+  @Test
+  void onePrincipalCannotTakeAllTheMemoryAndAStrangerIsClosed() throws IOException {
+    Authority authority = cluster.startSecure(1, Map.of("grpc", "on"));
+    cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT);
+    authority.addRule("allow hog produce pay");
+    Path folder = authority.client("hog");
+    Client hog = clients.connect(folder);
+    Wait.until(() -> assertThat(hog.open("pay", "a").poll()).isPresent());
+
+    // A stream that sends nothing is charged, and kept for 5 s.
+    Wait.until(
+        () -> {
+          Client more = clients.connect(folder);
+          for (int i = 0; i < 999; i++) {
+            var _ = new GrpcCall<>(more.channel, BraidGrpc.getProduceMethod(), "");
+          }
+          assertThat(more.open("pay", "").end()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+        });
+    Client admin = clients.connect(authority.client(Authority.ADMIN));
+    assertThat(admin.produce("a").store(1, 1_000_000).getStatus()).isEqualTo(STATUS_STORED);
+
+    Address gateway = cluster.processes.addressesOf("grpc").getFirst();
+    try (Socket stranger = new Socket(gateway.host(), gateway.port())) {
+      stranger.setSoTimeout((int) Wait.LIMIT.toMillis());
+      stranger.getInputStream().readAllBytes();
+    }
+    assertThat(hog.produce("b").store(1, 1_000_000).getStatus()).isEqualTo(STATUS_STORED);
   }
 
   private void work(Client client, String group) {

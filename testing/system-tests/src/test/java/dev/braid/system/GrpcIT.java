@@ -82,6 +82,7 @@ class GrpcIT {
     }
     assertThat(clients.connect(null).open("pay", "a").end()).as("no TLS").isEqualTo(UNAVAILABLE);
 
+    assertThat(cluster.processes.node(1).log()).content().containsPattern("AUDIT: .* gateway");
     Consuming worker = ledger.join("books");
     assertThat(worker.nextBatch().getDeliveriesCount()).isOne();
     Path next = authority.rules().resolveSibling("next");

@@ -226,7 +226,9 @@ public final class LocalCluster implements AutoCloseable {
 
   private Address freeAddress() {
     int port =
-        launch.firstPort() == 0 ? Ports.reserveFor(launch.settings()) : Ports.freeFrom(nextPort);
+        launch.firstPort() == 0
+            ? Ports.reserveFor(launch.settings())
+            : Ports.freeFrom(nextPort, launch.settings());
     nextPort = port + 1;
     return new Address(Ports.HOST, port);
   }

@@ -50,11 +50,15 @@ public final class Ports {
 
   /** Reserves all the ports of a node with these settings, and returns its own. */
   static int reserveFor(Map<String, String> settings) {
+    return reserve(1, offsetsOf(settings));
+  }
+
+  private static List<Integer> offsetsOf(Map<String, String> settings) {
     Stream<Integer> gateway =
         GatewayPort.ALL.stream()
             .filter(it -> settings.containsKey(it.setting()))
             .map(GatewayPort::portOffset);
-    return reserve(1, Stream.concat(Stream.of(0, HTTP_PORT_OFFSET), gateway).toList());
+    return Stream.concat(Stream.of(0, HTTP_PORT_OFFSET), gateway).toList();
   }
 
   private static synchronized int reserve(int nodes, List<Integer> risingOffsets) {
@@ -66,9 +70,10 @@ public final class Ports {
   }
 
   /** The first port from this one on that a node could listen on now. It is not reserved. */
-  static int freeFrom(int first) {
-    return IntStream.rangeClosed(first, 65_535 - HTTP_PORT_OFFSET)
-        .filter(port -> isFree(port) && isFree(port + HTTP_PORT_OFFSET))
+  static int freeFrom(int first, Map<String, String> settings) {
+    List<Integer> offsets = offsetsOf(settings);
+    return IntStream.rangeClosed(first, 65_535 - offsets.getLast())
+        .filter(port -> offsets.stream().allMatch(offset -> isFree(port + offset)))
         .findFirst()
         .orElseThrow(() -> new IllegalStateException("no port is free"));
   }
