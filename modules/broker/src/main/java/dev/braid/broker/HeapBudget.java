@@ -49,9 +49,12 @@ public record HeapBudget(long heapBytes, long commonHeapBytes, long gatewayBytes
     return new HeapBudget(heapBytes, Math.min(heapBytes, DEFAULT.heapBytes), 0);
   }
 
-  /** For a node that is also a gateway, which is one more of its buffers. */
-  public HeapBudget withGateway() {
-    return new HeapBudget(heapBytes, commonHeapBytes, heapBytes / 4);
+  /**
+   * For a node that is also a gateway, which is one more of its buffers. What a port has half read
+   * or half written is outside the heap, so it must fit there too.
+   */
+  public HeapBudget withGateway(long directBytes) {
+    return new HeapBudget(heapBytes, commonHeapBytes, Math.min(heapBytes / 4, directBytes / 2));
   }
 
   /** The full limit on the requests that it is passing on, in relays and tunnels. */

@@ -19,25 +19,26 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a client that writes its own HTTP/2 frames can make a gateway hold. */
 class GrpcMemoryIT {
-  private static final int STREAMS = 100;
+  private static final int STREAMS = 300;
   private static final int REQUEST_BYTES = 1 << 20;
-
-  /** A heap of 200 MiB leaves its buffers under half of their full limits. */
-  private static final int GATEWAY_BYTES = 25 << 20;
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
-  /** With a window of 0, the status with which the gateway ends a stream is never written. */
+  /**
+   * With a window of 0, the status with which the gateway ends a stream is never written. The small
+   * heap leaves its buffers under half of their full limits. With the large one, direct memory is
+   * the limit.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {65_535, 0})
-  void unfinishedRequestsFitTheBudgetEvenIfNoResponseIsRead(int receiveWindow) throws IOException {
+  @CsvSource({"65535, -Xmx200m, 25", "0, -Xmx200m, 25", "0, -Xmx2g, 128"})
+  void unfinishedRequestsFitTheBudgetEvenIfNoResponseIsRead(
+      int receiveWindow, String heap, long gatewayMebibytes) throws IOException {
     cluster.start(
-        1,
-        Launch.DEFAULT.withSettings(Map.of("grpc", "on")).withJvmFlags(_ -> List.of("-Xmx200m")));
+        1, Launch.DEFAULT.withSettings(Map.of("grpc", "on")).withJvmFlags(_ -> List.of(heap)));
     cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT);
     Address gateway = cluster.processes.addressesOf("grpc").getFirst();
     try (Socket socket = new Socket(gateway.host(), gateway.port())) {
@@ -49,7 +50,7 @@ class GrpcMemoryIT {
       for (int stream = 1; stream < 2 * STREAMS; stream += 2) {
         heldBytes += client.sendAllButTheEnd(stream);
       }
-      assertThat(heldBytes).isPositive().isLessThan(GATEWAY_BYTES);
+      assertThat(heldBytes).isPositive().isLessThan(gatewayMebibytes << 20);
     }
   }
 

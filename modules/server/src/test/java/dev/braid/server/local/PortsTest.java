@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -37,6 +38,6 @@ class PortsTest {
   @Test
   void aNodeCanListenOnAReservedPort() {
     int port = Ports.reserve();
-    assertThat(Ports.freeFrom(port)).isEqualTo(port);
+    assertThat(Ports.freeFrom(port, Map.of())).isEqualTo(port);
   }
 }
