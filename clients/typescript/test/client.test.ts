@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { createServer as createHttp2Server } from "node:http2";
+import { createServer as createHttp2Server, type ServerHttp2Stream } from "node:http2";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { pipeline } from "node:stream/promises";
 import { test } from "node:test";
@@ -140,7 +140,9 @@ test("errors name their causes", async () => {
 
 test("one gateway's denial is not believed", async (context) => {
   const denial = { "content-type": "application/grpc", "grpc-status": 7 };
-  const stale = createHttp2Server().on("stream", (stream) => stream.respond(denial, { endStream: true }));
+  const stale = createHttp2Server().on("stream", (stream: ServerHttp2Stream) =>
+    stream.respond(denial, { endStream: true }),
+  );
   await once(stale.listen(0, "127.0.0.1").unref(), "listening");
   context.mock.method(Math, "random", () => 0);
   const both = new Cluster(`127.0.0.1:${(stale.address() as AddressInfo).port}, ${GATEWAY}`);

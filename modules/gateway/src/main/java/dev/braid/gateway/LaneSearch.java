@@ -42,7 +42,7 @@ final class LaneSearch {
   private static final int MIN_CALLS = 128;
   private static final long CALL_TIMEOUT_NANOS = 2 * Clock.SECOND;
   private static final long FIRST_WINDOW_RECORDS = 256;
-  private static final long PAST_THE_END = Long.MAX_VALUE;
+  private static final long PAST_THE_END = Operation.ReadLane.END;
 
   private final Host host;
   private final Contact node;

@@ -27,6 +27,7 @@ class GrpcMemoryIT {
   private static final int REQUEST_BYTES = 1 << 20;
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
+  @RegisterExtension final GrpcClients clients = new GrpcClients(cluster);
 
   /**
    * With a window of 0, the status with which the gateway ends a stream is never written. The small
@@ -40,6 +41,10 @@ class GrpcMemoryIT {
     cluster.start(
         1, Launch.DEFAULT.withSettings(Map.of("grpc", "on")).withJvmFlags(_ -> List.of(heap)));
     cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT);
+    Wait.until(
+        () ->
+            assertThat(clients.metric("memory_limit_bytes"))
+                .isLessThanOrEqualTo((double) (gatewayMebibytes << 20)));
     Address gateway = cluster.processes.addressesOf("grpc").getFirst();
     try (Socket socket = new Socket(gateway.host(), gateway.port())) {
       Http2 client = new Http2(socket, receiveWindow);
