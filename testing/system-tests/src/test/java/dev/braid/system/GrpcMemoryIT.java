@@ -51,10 +51,11 @@ class GrpcMemoryIT {
       for (int stream = 1; stream < 2 * STREAMS; stream += 2) {
         client.open(stream);
       }
-      long heldBytes = 0;
       for (int stream = 1; stream < 2 * STREAMS; stream += 2) {
-        heldBytes += client.sendAllButTheEnd(stream);
+        client.sendAllButTheEnd(stream);
       }
+      client.catchUp();
+      long heldBytes = (long) REQUEST_BYTES * (STREAMS - client.closed.size());
       assertThat(heldBytes).isPositive().isLessThan(gatewayMebibytes << 20);
     }
   }
@@ -64,6 +65,7 @@ class GrpcMemoryIT {
     static final int HEADERS = 1;
     static final int RESET = 3;
     static final int SETTINGS = 4;
+    static final int PING = 6;
     static final int WINDOW_UPDATE = 8;
     static final int END_STREAM = 1;
     static final int END_HEADERS = 4;
@@ -78,6 +80,7 @@ class GrpcMemoryIT {
     final Map<Integer, Integer> windows = new HashMap<>(Map.of(0, INITIAL_WINDOW));
 
     final Set<Integer> closed = new HashSet<>();
+    boolean hasPong;
 
     Http2(Socket socket, int receiveWindow) throws IOException {
       this.socket = socket;
@@ -104,13 +107,19 @@ class GrpcMemoryIT {
       sendData(stream, request);
     }
 
-    /** Returns what the gateway has taken, and still holds. */
-    int sendAllButTheEnd(int stream) throws IOException {
+    void sendAllButTheEnd(int stream) throws IOException {
       sendData(stream, lengthPrefix(REQUEST_BYTES + 1));
       for (int sent = 0; sent < REQUEST_BYTES; sent += FRAME_BYTES) {
         sendData(stream, new byte[FRAME_BYTES]);
       }
-      return closed.contains(stream) ? 0 : REQUEST_BYTES;
+    }
+
+    /** Reads all that the gateway has said, such as which streams it has ended. */
+    void catchUp() throws IOException {
+      write(PING, 0, 0, new byte[8]);
+      while (!hasPong) {
+        readFrame();
+      }
     }
 
     void sendData(int stream, byte[] bytes) throws IOException {
@@ -131,6 +140,7 @@ class GrpcMemoryIT {
       int flags = in.readUnsignedByte();
       int stream = in.readInt();
       ByteBuffer payload = ByteBuffer.wrap(in.readNBytes(lengthAndType >>> 8));
+      hasPong |= type == PING;
       if (type == WINDOW_UPDATE) {
         windows.merge(stream, payload.getInt(), Integer::sum);
       } else if (type == RESET || (type == HEADERS && (flags & END_STREAM) != 0)) {
