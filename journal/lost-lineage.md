@@ -22,6 +22,7 @@ Their intact logs then stopped. Each refusal rested on an argument.
 | IDs that only those nodes know | The first ID after a restart skips 4,096 to 20,479. If both sides gave IDs, no delete of either side is carried over | `Decisions`, `CatalogMerge` |
 | A minority of a log's members | That replica is set aside. Its log has lost two disks | `ReplicaFolders` |
 | A majority of them | The old copies are set aside, if their leader says that they have saved nothing. A new term keeps the two groups apart | `MetadataMerge` |
+| The messages of a replica that was set aside | Its node searches each lane for where the histories part, and copies the rest into a new lane. The log remembers how far it has got | `HistoryCopier`, `CopiedLanes` |
 
 [lineage.pml](../testing/models/lineage.pml) fails without any one of the rules for lanes.
 
@@ -32,11 +33,14 @@ Their intact logs then stopped. Each refusal rested on an argument.
 | No restarted log serves until every log has reported | Every write would wait for the controller and for dead nodes, and forgotten nodes cannot be waited for |
 | Seal the intact log's lanes towards the controller's, with no new lane | Those would not wait for them, so a stale producer could be reordered after the repair too |
 | The later members always win | A restore that is not declared would lose what it had acknowledged since |
-| Copy a replica that was set aside into new lanes | It would close [the rest](bugs/log-with-two-histories.md). It needs an append that keeps a record's ID without its producer's sequence, and a search for where the histories part. Not built |
+| Always copy, and never let the later members win | A log that has lost nothing would deliver its messages again, and after its children's |
+| Leave the folder to an export | It was the first fix. `produce` gives new IDs, so a ledger could not tell what it had handled |
 
 ## What is left
 
-- A leader's word that it has saved nothing is a heartbeat old. A first message that is saved during the merge's commit is set aside, and named by health.
+- A copy may include a replica's last entries, which were never acknowledged. If their producer sent them again, they are stored twice, with one ID.
+- If the controller itself has moved, and its later members elect a leader before they hear the old disks, there are two clusters. Each keeps its messages.
+- One forgotten node that has no log's majority stops, and its minority copies must be exported.
 - Clients that ran on may hold a lane's ID, or a log's term, from the other history. They must be restarted.
 - A directory that is too large for one entry is still refused.
 

@@ -949,3 +949,4 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | --- | --- | --- |
 | `PrincipalQueuesTest`, `FramingFuzzTest` | They call the new signatures, with the same loads and assertions | [A queue holds sockets](loop-sockets.md), and `FrameReader` is no longer a channel's handler |
 | `NetworkTest.orderHoldsWhileConnectionsMoveToTheLoop` | It is now `…AreExpedited`, with the same body | No socket moves |
+| `LostChangeTest.aLogThatReopensWithItsEarlierMembersDoesNotGoUnnoticed`, `log-reopens-without-a-node.sh` | They require that the node runs on and that health names the export, where they required that it stops and names it. The test also restarts the cluster. The script still requires every message once, now from a group and from one export of all folders, which it had required to fail | The same |

@@ -1,6 +1,6 @@
 # log-with-two-histories
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: the developer who fixed [seal-lost-with-the-controller](seal-lost-with-the-controller.md), of which it is the rest
 
@@ -15,15 +15,12 @@ The old disks look as they would after an ordinary restart. Two Raft groups have
 
 ## Fix
 
-None was built. A node could copy the folder's messages into new lanes, with their IDs: see [the journal](../lost-lineage.md).
-
-Nothing is deleted, and health is degraded until the folder is gone. [Export it](../../docs/export.md#when-there-are-two-histories).
-If the controller had moved too, and its later members elect a leader before they hear the old disks, there are two clusters: empty the old disks.
+A node copies what the log lacks from such a folder into new lanes, with the same IDs (`HistoryCopier`, `CopiedLanes`). The controller then lists those lanes, and merges them with the open ones. See [the journal](../lost-lineage.md).
 
 ## Cost
 
-None.
+The copies keep their own order, but may follow newer messages of their keys. Groups that had handled them get them again. Health is degraded until the folder is deleted.
 
 ## Test
 
-`LostNodesTest.andThoseOfItsLaterMembers`, marked.
+`LostNodesTest.aLogThatHasSavedMessagesInBothHistoriesKeepsAll`; on real processes, `LostNewsIT`.

@@ -18,7 +18,7 @@ So it does if a log has moved, and the two snapshots reopen it with its earlier 
 ## Fix
 
 The log commits the lost seal or birth again (`LineageRepair`). If it has sealed the lane in another way meanwhile, the lanes of both histories are listed, and merged into a new one (`LineageMerge`).
-A replica whose log has reopened without it is set aside, and health names its folder. If the later members are a majority, it is the old copies that are set aside, [unless they have saved messages](log-with-two-histories.md). No node stops. [The journal](../lost-lineage.md) has the reasons.
+A replica whose log has reopened without it is set aside, [its messages are copied](log-with-two-histories.md), and health names its folder. If the later members are a majority, it is the old copies that are set aside, unless they have saved messages. No node stops. [The journal](../lost-lineage.md) has the reasons.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 #
 #   log-reopens-without-a-node.sh CHECKOUT
 #
-# Ends with 0 if node 4 runs on, health names its folder, and the two histories' exports have every
+# Ends with 0 if node 4 runs on, health names its folder, and a new group and an export each get every
 # message once; 1 if not; and 2 if it could not tell. It uses 4 ports after PORT (26760).
 # shellcheck disable=SC2034,SC2154 source=/dev/null
 first_port=26760
@@ -31,16 +31,15 @@ for _ in {1..60}; do ! ask cluster health | grep -q 'set aside its folder log-1-
 ! healthy 1 || broken "the cluster calls itself healthy"
 grep -q '! node 4 .*braid node export' "$work/health" || broken "health hides the loss"
 kill -0 "${pid[4]}" || broken "node 4 stopped: $(tail -n 1 "$work/4.log")"
+ask consume payments --group ledger --idle 10s | sort -n >"$work/values"
 for n in 1 2 3 4; do stop $n KILL; done
 
-! "$braid" node export payments "$work"/[1234] >/dev/null 2>&1 || broken "the export hides a history"
-mkdir "$work/aside"
-grep -oP '! node 4 has set aside its folder \K[^,]+' "$work/health" | xargs -I{} mv "$work/4/{}" "$work/aside"
-{
-  "$braid" node export payments "$work/aside"
-  "$braid" node export payments "$work"/[1234]
-} 2>"$work/said" | grep -oP '"value":"\K\d+' | sort -n >"$work/values"
-head -n 200 "$work/values" | cmp - <(seq 200) || broken "earlier messages differ: $(<"$work/said")"
+exported() { "$braid" node export payments "$@" 2>"$work/said" | grep -oP '"value":"\K\d+' | sort -n; }
+head -n 200 "$work/values" | cmp - <(seq 200) || broken "earlier messages differ"
 later=$(grep -oP '"saved":\K[1-9]\d*' "$work/later") || give_up "no later messages"
 [[ $(wc -l <"$work/values") == $((200 + later)) && -z $(uniq -d "$work/values") ]] || broken "later ones differ"
-say "the two exports have every message"
+exported "$work"/[1234] | cmp - "$work/values" || broken "the export differs: $(<"$work/said")"
+mkdir "$work/aside"
+grep -oP '! node 4 has set aside its folder \K[^,]+' "$work/health" | xargs -I{} mv "$work/4/{}" "$work/aside"
+[[ $(exported "$work/aside") ]] || broken "the folders cannot be exported: $(<"$work/said")"
+say "the group and the export have every message"

@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # Node 3 is down during a change, and nodes 1 and 2 then go back to snapshots from before it.
 #
-#   lost-with-the-controller.sh CHECKOUT seal|nodes|members
+#   lost-with-the-controller.sh CHECKOUT seal|nodes|members|both
 #
 # seal:    of six nodes, a log on the first three splits a lane among the other logs. After the rollback
 #          it splits that lane again, and takes more messages.
 # nodes:   three nodes are added, and then the same. Each history also creates a group.
 # members: three nodes are added, and nodes 2 and 3 are drained, so that every log moves.
+# both:    the same, and after the rollback the old copies of those logs take messages.
 #
 # Ends with 0 if every node runs on, and a new group gets every message; 1 if not; and 2 if it could
 # not tell. It uses 6 ports after PORT (26780).
@@ -35,7 +36,7 @@ for n in 1 2; do kill -STOP "${pid[n]}" && cp -a "$work/$n" "$work/old" && kill 
 
 [[ $case == seal ]] || for n in 4 5 6; do start $n; done
 await_log '[1-4],[4-6],[4-6]' >/dev/null || give_up "no log is on the other nodes"
-if [[ $case == members ]]; then
+if [[ $case == members || $case == both ]]; then
   for n in 3 2; do ask node drain $n --wait 2m >/dev/null || give_up "node $n was not replaced"; done
 else
   ask lane split $lane --ways 8 >/dev/null || give_up "no split: $(tail -n 1 "$work/client.log")"

@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
@@ -13,16 +12,19 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimAdmin;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster grows from three nodes to six, and the controller then forgets that it has. */
 @Tag("slow")
@@ -42,7 +44,10 @@ class LostNodesTest {
   void takeSnapshots() {
     cluster.awaitWhole();
     admin.createTopic("orders", 12, TopicSettings.DEFAULT);
+    SimProducer early = cluster.producer("orders");
+    IntStream.range(0, 300).forEach(i -> early.send("early" + i, ""));
     rollback = new Rollback(cluster);
+    early.crash();
   }
 
   /** A drain of node 2 leaves the added nodes with a majority of every log. */
@@ -119,26 +124,35 @@ class LostNodesTest {
     rollback.assertThatAllIsDelivered("orders");
   }
 
-  @Test
-  void aLogThatHasSavedMessagesSinceItReopenedKeepsThem() {
-    addNodes(true);
+  /**
+   * Two replicas have each lost message, and it is stored once. Some keys have several pages of
+   * them.
+   */
+  @ParameterizedTest(name = "the power fails in the copying: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLogThatHasSavedMessagesInBothHistoriesKeepsAll(boolean powerFails) {
+    grow(true);
+    rollback.send("orders", IntStream.range(0, 400).mapToObj(i -> "ordered" + i % 10), 20_000);
     goBackWithoutThem();
     rollback.send("orders", rollback.ledLogs());
     added.forEach(SimNode::start);
+    if (powerFails) {
+      cluster.await("a page is copied", () -> cluster.marks().containsKey("node.history_copied"));
+      cluster.nodes().forEach(it -> it.machine().losePower());
+      cluster.nodes().forEach(SimNode::start);
+    }
 
     rollback.assertThatAllIsDelivered("orders");
-    cluster.awaitWhole();
-    assertThat(added)
-        .flatMap(it -> it.broker().report().notices())
-        .anyMatch(it -> it.isProblem() && it.text().contains("braid node export"));
   }
 
+  /** The first logs have lost two disks each, so only one replica has their messages. */
   @Test
-  @KnownBug("log-with-two-histories")
-  void andThoseOfItsLaterMembers() {
-    grow(true);
-    goBackWithoutThem();
+  void soDoesOneThatHadReplacedOnlyNode3() {
+    addNodes(false);
+    cluster.world().runFor(35 * SECOND);
     rollback.send("orders", rollback.ledLogs());
+    cluster.world().runFor(SECOND);
+    goBackWithoutThem();
     added.forEach(SimNode::start);
 
     rollback.assertThatAllIsDelivered("orders");

@@ -75,8 +75,12 @@ final class Rollback {
   }
 
   void send(String topic, Stream<String> messageKeys) {
+    send(topic, messageKeys, 32);
+  }
+
+  void send(String topic, Stream<String> messageKeys, int valueBytes) {
     SimProducer producer = cluster.producer(topic);
-    messageKeys.forEach(key -> owed.add(producer.send(key, "")));
+    messageKeys.forEach(key -> owed.add(producer.send(key, "", valueBytes)));
     cluster.await("all is saved", () -> owed.stream().allMatch(Sent::isSaved));
     producer.crash();
   }
@@ -88,7 +92,7 @@ final class Rollback {
       cluster.awaitWhole();
       assertThat(cluster.nodes()).allMatch(SimNode::isReady);
       send(topic, IntStream.range(0, 100).mapToObj(i -> name + i));
-      assertThat(cluster.readAll()).containsAll(owed);
+      assertThat(cluster.readAll()).containsAll(owed).doesNotHaveDuplicates();
       SimGroup group = cluster.group(topic, name);
       cluster.worker(group);
       cluster.await(Promise.SAVED, group::hasCaughtUp, group::debt);

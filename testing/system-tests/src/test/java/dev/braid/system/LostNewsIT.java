@@ -35,7 +35,7 @@ class LostNewsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"seal", "nodes", "members"})
+  @ValueSource(strings = {"seal", "nodes", "members", "both"})
   void whatIntactLogsKnowComesBack(String which, @TempDir Path folder) throws Exception {
     Script.passes("lost-with-the-controller", which, folder);
   }

@@ -39,6 +39,7 @@ final class Holdings {
       List<String> setAside = saved.map(SavedMetadata::setAside).orElse(List.of());
       setAside.stream()
           .filter(it -> folder.folders().containsKey(it) && ReplicaFolders.hasMessages(it))
+          .filter(it -> !ReplicaFolders.isCopied(folder.folders().get(it)))
           .forEach(
               it ->
                   findings.miss(

@@ -76,10 +76,6 @@ final class LaneSeals {
   }
 
   void restore(Command.Restore lost) {
-    // Nothing says whether the parents had named producers, so their logs are asked.
-    Command.Adopt catalog = lanes.catalog();
-    long now = lanes.clock().timeMillis();
-    var birth = new Lane.Birth(Optional.empty(), now, catalog.lastId(), catalog.version(), true);
     List<Command.Child> born =
         lost.born().stream()
             .filter(lane -> ids.isUnused(lane.id()))
@@ -87,7 +83,7 @@ final class LaneSeals {
             .toList();
     born.forEach(child -> ids.skipTo(child.lane().id()));
     lost.gone().forEach(ids::skipTo);
-    openChildren(born, birth, List.of());
+    openChildren(born, Lane.Birth.afterRollback(lanes), List.of());
     for (Seal seal : lost.seals()) {
       end(present(seal.parents()).stream().filter(LaneSeals::isWritable).toList(), seal);
     }

@@ -1,13 +1,18 @@
 package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Files;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The folders of a node's replicas. One that holds another history of its log is set aside: no
- * replica is opened on it, and health names it until an operator has taken it away.
+ * replica is opened on it, its messages are copied into the log, and health names it until it is
+ * gone.
  */
 public final class ReplicaFolders {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaFolders.class);
@@ -49,7 +55,15 @@ public final class ReplicaFolders {
     }
   }
 
+  /** In a folder whose messages are all in the log. */
+  static final String COPIED_FILE = "copied";
+
+  /** By then the replica has closed its files, and the log has got back its lost lanes. */
+  private static final long SETTLE_NANOS = 5 * Clock.SECOND;
+
   private final NodeContext node;
+  private final Map<String, HistoryCopier> copiers = new TreeMap<>();
+  private long copyAt;
   private final Set<String> setAside = new TreeSet<>();
   private final Set<Name> unsaved = new HashSet<>();
 
@@ -73,6 +87,39 @@ public final class ReplicaFolders {
     node.marks().hit("node.replica_set_aside");
     setAside.add(folder.text());
     unsaved.add(folder);
+    copyAt = node.nanos() + SETTLE_NANOS;
+  }
+
+  public static boolean isCopied(Files files) {
+    return files.size(COPIED_FILE) > 0;
+  }
+
+  /** Once a second. */
+  void tick() {
+    if (!setAside.isEmpty() && node.nanos() >= copyAt) {
+      forgetRemoved();
+      for (String folder : setAside) {
+        if (hasMessages(folder) && !copiers.containsKey(folder)) {
+          copiers.put(folder, new HistoryCopier(node, Name.parse(folder).orElseThrow()));
+          copiers.get(folder).start();
+        }
+      }
+    }
+  }
+
+  void onAnswer(PeerMessage.CopierAnswer answer) {
+    copiers.values().forEach(it -> it.onAnswer(answer));
+  }
+
+  private void forgetRemoved() {
+    List<String> all = node.disk().folders();
+    List.copyOf(setAside).stream().filter(it -> !all.contains(it)).forEach(this::forget);
+  }
+
+  private void forget(String folder) {
+    setAside.remove(folder);
+    unsaved.removeIf(it -> it.text().equals(folder));
+    Optional.ofNullable(copiers.remove(folder)).ifPresent(it -> it.end(HistoryCopier.State.LEFT));
   }
 
   /** They are saved with the metadata. */
@@ -99,14 +146,10 @@ public final class ReplicaFolders {
 
   /** The metadata may list a replica again, once it has taken changes back from another node. */
   void onOpened(Name folder) {
-    setAside.remove(folder.text());
+    forget(folder.text());
   }
 
   Stream<NodeReport.Notice> notices() {
-    if (!setAside.isEmpty()) {
-      setAside.retainAll(node.disk().folders());
-      unsaved.removeIf(it -> !setAside.contains(it.text()));
-    }
     return setAside.stream().map(it -> new NodeReport.Notice(hasMessages(it), describe(it)));
   }
 
@@ -118,8 +161,19 @@ public final class ReplicaFolders {
     return "node %d has set aside its folder %s, since two disks of that log went back. "
             .formatted(node.id(), folder)
         + (hasMessages(folder)
-            ? "It may hold messages that the log lacks: move it into an empty folder, and run"
-                + " 'braid node export' on that"
+            ? adviceFor(copiers.get(folder))
             : "It holds no messages, and may be deleted");
+  }
+
+  private static String adviceFor(HistoryCopier copier) {
+    return switch (copier == null ? HistoryCopier.State.COPYING : copier.state()) {
+      case COPYING -> "The messages that the log lacks are being copied from it";
+      case COPIED ->
+          "The log has all its messages, but groups may have got them out of order, or again."
+              + " Delete it once you have no use for 'braid node export' of it";
+      case LEFT ->
+          "It may hold messages that the log lacks: move it into an empty folder, and run 'braid"
+              + " node export' on that";
+    };
   }
 }

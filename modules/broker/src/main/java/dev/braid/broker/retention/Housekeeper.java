@@ -13,7 +13,9 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.wire.Result;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -45,6 +47,10 @@ public final class Housekeeper {
 
   public void onUnlisted(LaneInfo child) {
     repair.onUnlisted(child);
+  }
+
+  public void copyIn(Command.Copy copy, Consumer<Result> done) {
+    repair.copyIn(copy, done);
   }
 
   public Expiry expiry() {

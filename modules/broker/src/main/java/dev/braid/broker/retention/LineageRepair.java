@@ -9,14 +9,19 @@ import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.broker.lead.LeaderContext;
+import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -33,12 +38,16 @@ import org.slf4j.LoggerFactory;
 final class LineageRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LineageRepair.class);
 
+  /** A lane of copies is sealed once it is listed, so it is reported only after such a pause. */
+  private static final long COPYING_NANOS = 2 * Clock.SECOND;
+
   private final LeaderContext context;
   private final Lanes lanes;
   private final Lineage lineage;
   private final Runnable onNews;
   private long checkedChanges = -1;
   private long checkedRestores = -1;
+  private long copyingUntil = Long.MIN_VALUE;
   private Strays strays = Strays.NONE;
 
   /** This log's lanes that the metadata lacked at the last tick. */
@@ -71,7 +80,28 @@ final class LineageRepair {
     }
   }
 
+  /** With no room it gives no answer, and is asked again. */
+  void copyIn(Command.Copy copy, Consumer<Result> done) {
+    if (context.replica().availableBytes()
+        > copy.records().stream().mapToLong(ByteSlice::length).sum()) {
+      context
+          .proposals()
+          .hurry(
+              copy,
+              next -> {
+                copyingUntil = context.nanos() + COPYING_NANOS;
+                checkedChanges = -1;
+                done.accept(
+                    new Result.Messages(
+                        new Page(copy.source().lane().id(), next, next, new byte[0])));
+              });
+    }
+  }
+
   void tick() {
+    if (context.nanos() < copyingUntil) {
+      return;
+    }
     compare();
     Set<LaneInfo> before = unlisted;
     unlisted =

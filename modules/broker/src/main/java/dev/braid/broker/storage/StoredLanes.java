@@ -10,6 +10,7 @@ import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.StoredLog;
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Files;
 import java.util.HashMap;
@@ -84,11 +85,22 @@ public final class StoredLanes {
     }
   }
 
+  /** The page that begins at that offset; or nothing, if it is unreadable. */
+  public Optional<Page> page(long lane, long from) {
+    return runAfter(lane, from, 0)
+        .filter(run -> run.summary().firstOffset() <= from)
+        .flatMap(run -> scan(lane, run, from, run.summary().endOffset()))
+        .map(Pages::first);
+  }
+
+  private Optional<Pages> scan(long lane, StoredRun run, long from, long to) {
+    PageRequest request = PageRequest.onePage(lane, Range.ALL, from, to, Long.MIN_VALUE);
+    return unlessDamaged(() -> Optional.of(new Scan(run, from, to).fromDisk(request, files)));
+  }
+
   /** Returns the offset that it got to. Near damage it reads one message at a time. */
   private long readPage(long lane, StoredRun run, long from, long to, Consumer<Delivery> each) {
-    PageRequest request = PageRequest.onePage(lane, Range.ALL, from, to, Long.MIN_VALUE);
-    Optional<Pages> read =
-        unlessDamaged(() -> Optional.of(new Scan(run, from, to).fromDisk(request, files)));
+    Optional<Pages> read = scan(lane, run, from, to);
     if (read.isPresent()) {
       read.get().byRange().getFirst().forEach(page -> page.deliveries().forEach(each));
       return read.get().to();

@@ -1,0 +1,72 @@
+package dev.braid.broker.lane;
+
+import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.LaneInfo;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The lanes into which a log copies the messages of its other history. Each replica of that history
+ * may send them, and again after a restart, so the log remembers how far it has got.
+ */
+final class CopiedLanes {
+  /** The lane has the source's messages below that offset, or has ancestors that do. */
+  record Progress(Command.Source source, long lane, long next) {}
+
+  private final Lanes lanes;
+  private final Map<Command.Source, Progress> copies = new LinkedHashMap<>();
+
+  CopiedLanes(Lanes lanes, List<Progress> image) {
+    this.lanes = lanes;
+    image.forEach(it -> copies.put(it.source, it));
+  }
+
+  /** It forgets those that have been retired. Every replica does so at the same entry. */
+  List<Progress> image() {
+    copies.values().removeIf(it -> lanes.get(it.lane) == null);
+    return List.copyOf(copies.values());
+  }
+
+  /** The records must be slices of the entry's frame. */
+  long apply(Command.Copy copy, Entry entry, byte[] frame) {
+    Command.Source source = copy.source();
+    Progress before = copies.getOrDefault(source, new Progress(source, 0, source.offset()));
+    long end = copy.offset() + copy.records().size();
+    if (lanes.isDeleted(source.lane().topic())) {
+      return Long.MAX_VALUE;
+    } else if (before.next < copy.offset() || before.next >= end) {
+      return before.next;
+    }
+    Lane lane =
+        lanes.find(before.lane).filter(LaneSeals::isWritable).orElseGet(() -> open(source.lane()));
+    for (ByteSlice record :
+        copy.records().subList((int) (before.next - copy.offset()), copy.records().size())) {
+      lane.add(entry, frame, record.from(), record.length(), lanes.clock());
+      lanes.openSegment().onSaved(lanes.clock());
+    }
+    copies.put(source, new Progress(source, lane.id(), end));
+    return end;
+  }
+
+  /** It follows the earlier copies of its positions, so that those keep their order. */
+  private Lane open(LaneInfo source) {
+    List<LaneInfo> parents =
+        copies.values().stream()
+            .flatMap(it -> lanes.find(it.lane).stream())
+            .map(Lane::info)
+            .filter(it -> it.topic() == source.topic() && it.range().overlaps(source.range()))
+            .toList();
+    var info =
+        new LaneInfo(
+            lanes.ids().next(),
+            source.topic(),
+            source.range(),
+            parents.stream().mapToInt(it -> it.epoch() + 1).max().orElse(0),
+            parents.stream().map(LaneInfo::id).toList(),
+            new LaneInfo.Origin(source.origin().root(), lanes.log(), 0, 0));
+    lanes.openLane(new Command.Child(info, List.of()), Lane.Birth.afterRollback(lanes));
+    return lanes.get(info.id());
+  }
+}
