@@ -39,7 +39,7 @@ Their intact logs then stopped. Each refusal rested on an argument.
 ## What is left
 
 - A copy may include a replica's last entries, which were never acknowledged. If their producer sent them again, they are stored twice, with one ID.
-- If the controller itself has moved, and its later members elect a leader before they hear the old disks, there are two clusters. Each keeps its messages.
+- If the controller itself has moved, and no node of the two histories dials the other, there are two clusters. Each keeps its messages.
 - One forgotten node that has no log's majority stops, and its minority copies must be exported.
 - Clients that ran on may hold a lane's ID, or a log's term, from the other history. They must be restarted.
 - A directory that is too large for one entry is still refused.
@@ -48,4 +48,4 @@ Their intact logs then stopped. Each refusal rested on an argument.
 
 - Each lost birth was thought to be in some directory. The model showed one that no node had saved, whose lane waited for good. An unlisted lane now asks its parents' logs.
 - A node counted as having run in the controller's history once it was answered. It could still take the lost directory from a peer, and then stopped for good.
-- A node offers only while it has no controller. But the lost history may elect one just after the merge, and there were two clusters. The controller now sends the merge to the nodes that it has not heard.
+- A node offers only while it has no controller. But the lost history may elect one just after the merge, and there were two clusters. The controller now sends the merge to the nodes that it has not heard. On other seeds that election came first, so it also invites any node of another history that dials one of its own.

@@ -255,7 +255,7 @@ public final class Fence {
       // To a folder from before a restore, the restored controller may be a stranger too.
       return message instanceof PeerMessage.OtherHistory
           || message instanceof PeerMessage.Offer
-          || message instanceof PeerMessage.Merged
+          || message instanceof PeerMessage.Invitation
           || (controllerLost
               && (message instanceof PeerMessage.Introduce
                   || (message instanceof PeerMessage.Update it
@@ -265,7 +265,7 @@ public final class Fence {
       return isJoining(message)
           || message instanceof PeerMessage.Update
           || message instanceof PeerMessage.Offer
-          || message instanceof PeerMessage.Merged
+          || message instanceof PeerMessage.Invitation
           || message instanceof PeerMessage.OfferRefused
           || message instanceof PeerMessage.OtherHistory;
     }

@@ -74,6 +74,19 @@ public record Fork(int node, ClusterMetadata ofNode, ClusterMetadata ofControlle
                     == it.nonce());
   }
 
+  /**
+   * Whether a merge has begun, or the controller runs on machines that are still the node's peers.
+   * A copy of the cluster that was started elsewhere does not.
+   */
+  public boolean isAccident() {
+    return isPartlyRecovered()
+        || ofController.log(Ids.CONTROLLER_LOG).orElseThrow().voters().stream()
+            .filter(it -> hasRun(it.node()))
+            .flatMap(it -> ofController.node(it.node()).stream())
+            .anyMatch(
+                it -> ofNode.node(it.id()).filter(own -> own.info().equals(it.info())).isPresent());
+  }
+
   /** The last point of each of the node's terms that the controller does not know to its end. */
   public List<History.Point> lostTerms() {
     Stream<History.Point> ends =

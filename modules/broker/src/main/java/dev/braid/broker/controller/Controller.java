@@ -121,6 +121,14 @@ public final class Controller implements StateMachine {
     return leader == null ? Stream.empty() : leader.refused.notices(node.nanos());
   }
 
+  /** The node is shown this history, and may then offer its own. */
+  public void onForked(PeerMessage.Introduce peer) {
+    if (leader != null && metadata.lacks(peer.point())) {
+      var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
+      node.peers().sendToAddress(peer.node().address(), new PeerMessage.Invitation(whole));
+    }
+  }
+
   public void onOffer(PeerMessage.Offer offer) {
     if (leader != null) {
       leader.onOffer(offer);

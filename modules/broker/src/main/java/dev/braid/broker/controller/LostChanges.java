@@ -108,7 +108,7 @@ final class LostChanges {
           metadata.nodes().stream().map(NodeStatus::id).filter(last::isUnseen).toList();
       if (!unseen.isEmpty()) {
         var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
-        node.peers().sendToAll(unseen, new PeerMessage.Merged(whole));
+        node.peers().sendToAll(unseen, new PeerMessage.Invitation(whole));
       }
     }
   }

@@ -399,9 +399,9 @@ public final class MetadataCache {
     }
   }
 
-  void onMerged(int from, PeerMessage.Update update) {
+  void onInvitation(int from, PeerMessage.Update update) {
     Fork fork = new Fork(node.id(), metadata, update.toDirectory());
-    if (fork.isPartlyRecovered() && (fork.mayRecover() || fork.mayGiveWay())) {
+    if (fork.mayRecover() ? fork.isAccident() : fork.isPartlyRecovered() && fork.mayGiveWay()) {
       onForkedUpdate(from, update);
     }
   }

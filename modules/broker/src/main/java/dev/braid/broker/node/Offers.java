@@ -29,11 +29,9 @@ final class Offers {
     this.hasController = hasController;
   }
 
-  /**
-   * A history whose own controller answers has lost nothing, but a merge that has begun must end.
-   */
+  /** A history whose own controller answers must not give way to a mere copy of the cluster. */
   void offerTo(int leader, Fork fork) {
-    if (!hasController.getAsBoolean() || fork.isPartlyRecovered()) {
+    if (!hasController.getAsBoolean() || fork.isAccident()) {
       var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, Ids.NO_NODE);
       var offer = new PeerMessage.Offer(node.id(), fence.incarnation(), whole);
       if (metadata.node(leader).isPresent()) {
