@@ -41,11 +41,13 @@ Their intact logs then stopped. Each refusal rested on an argument.
 - A copy may include a replica's last entries, which were never acknowledged. If their producer sent them again, they are stored twice, with one ID.
 - If the controller itself has moved, and no node of the two histories dials the other, there are two clusters. Each keeps its messages.
 - One forgotten node that has no log's majority stops, and its minority copies must be exported.
+- Old disks reopen their logs a moment before their controller begins its term. Meanwhile a node whose replica of the controller has rejoined takes no other node's directory, and hears no replica that its own lacks. One that takes the lost directory just before that may still join both groups.
 - Clients that ran on may hold a lane's ID, or a log's term, from the other history. They must be restarted.
 - A directory that is too large for one entry is still refused.
 
 ## Wrong guesses
 
+- An introduction from before the histories parted was thought harmless. One replica then followed the leaders of both, and one of those crashed. Nodes now introduce themselves again after the controller's restart.
 - Each lost birth was thought to be in some directory. The model showed one that no node had saved, whose lane waited for good. An unlisted lane now asks its parents' logs.
 - A node counted as having run in the controller's history once it was answered. It could still take the lost directory from a peer, and then stopped for good.
 - A node offers only while it has no controller. But the lost history may elect one just after the merge, and there were two clusters. The controller now sends the merge to the nodes that it has not heard. On other seeds that election came first, so it also invites any node of another history that dials one of its own.

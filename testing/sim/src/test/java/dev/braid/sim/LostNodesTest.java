@@ -29,8 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A cluster grows from three nodes to six, and the controller then forgets that it has. */
 @Tag("slow")
 class LostNodesTest {
-  private final SimCluster cluster = SimCluster.launch(World.scripted(), 3, 1, Tuning.DEFAULT);
-  private final SimAdmin admin = cluster.admin();
+  private SimCluster cluster;
+  private SimAdmin admin;
   private final List<SimNode> added = new ArrayList<>();
   private Rollback rollback;
 
@@ -42,6 +42,12 @@ class LostNodesTest {
 
   @BeforeEach
   void takeSnapshots() {
+    takeSnapshotsIn(World.scripted());
+  }
+
+  private void takeSnapshotsIn(World world) {
+    cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT);
+    admin = cluster.admin();
     cluster.awaitWhole();
     admin.createTopic("orders", 12, TopicSettings.DEFAULT);
     SimProducer early = cluster.producer("orders");
@@ -75,6 +81,14 @@ class LostNodesTest {
     }
 
     rollback.assertThatAllIsDelivered("orders");
+  }
+
+  /** The added nodes elect a controller first (3); or node 1 hears both groups. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, 4, 15, 21})
+  void whoeverWinsTheRaceToTheOldDisks(long seed) {
+    takeSnapshotsIn(new World(seed));
+    theirMessagesStayReadable(Added.RUN_ON, true);
   }
 
   @Test

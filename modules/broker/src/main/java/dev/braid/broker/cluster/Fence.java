@@ -83,11 +83,15 @@ public final class Fence {
         self, clusterId(), incarnation, former, metadata.fenceVersion(), metadata.point());
   }
 
-  /** Whether this node must introduce itself again. It may have gone back to another history. */
+  /**
+   * Whether this node must introduce itself again. It may have gone back to another history; and
+   * the controller's restart may have begun one, which a peer does not share.
+   */
   boolean isOutdated(PeerMessage.Introduce own) {
     return own.clusterId() != clusterId()
         || own.incarnation() != incarnation
         || own.fenceVersion() != metadata.fenceVersion()
+        || own.point().version() < metadata.lastChanges().restarted()
         || metadata.lacks(own.point());
   }
 

@@ -16,6 +16,7 @@ import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.AddedLater;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -52,6 +53,7 @@ public final class Controller implements StateMachine {
   private final QuorumReadReplies readReplies;
   private ClusterMetadata metadata;
   private Receipts receipts = new Receipts();
+  private int appliedTerm;
 
   /** Null unless this replica leads. */
   private ControllerLeader leader;
@@ -90,6 +92,16 @@ public final class Controller implements StateMachine {
   /** For the leader's {@link Restarts}. None from a replica that may have yet to take its own. */
   public List<Epochs.Latest> epochsToReport() {
     return replica.report().role() == NodeReport.Role.FOLLOWER ? restarts.current() : List.of();
+  }
+
+  public boolean hasRejoined() {
+    NodeReport.Role role = replica.report().role();
+    return role == NodeReport.Role.FOLLOWER || role == NodeReport.Role.LEADER;
+  }
+
+  /** Whether its metadata has the term of the present leader. */
+  public boolean hasTerm() {
+    return replica.leader() != Ids.NO_NODE && appliedTerm == replica.term();
   }
 
   public boolean isLeading() {
@@ -158,6 +170,7 @@ public final class Controller implements StateMachine {
             .in(entry.format())
             .readToEnd(
                 new ByteReader(frame, Entry.HEADER_BYTES, frame.length - Entry.HEADER_BYTES));
+    appliedTerm = entry.point().term();
     changes.list.forEach(metadata::apply);
     changes.receipts.forEach(receipts::add);
     restarts.onApplied(changes.epochs);

@@ -63,6 +63,7 @@ public final class MetadataCache {
   private long savedVersion;
   private long saveAt;
   private boolean saving;
+  private boolean hasFollowedOwnReplica;
   private long askedCatalog;
 
   /** The disk's incarnation. The {@link Fence} uses it once it has been saved. */
@@ -129,7 +130,9 @@ public final class MetadataCache {
 
   /** Whether the {@link CatalogGate} does. If this copy is behind, it asks the sender for news. */
   boolean admits(int from, PeerMessage.OfLog message) {
-    if (gate.admits(from, message)) {
+    if (message.fromGeneration() > metadata.version() && awaitsOwnReplica()) {
+      return false;
+    } else if (gate.admits(from, message)) {
       return true;
     }
     node.marks().hit("node.entries_await_catalog");
@@ -138,6 +141,17 @@ public final class MetadataCache {
       beatSoon();
     }
     return false;
+  }
+
+  /**
+   * Old disks may just have reopened the controller and its nodes' logs. Until its term begins,
+   * nothing would show that a node which is ahead is of another history, with other leaders.
+   */
+  private boolean awaitsOwnReplica() {
+    return !hasFollowedOwnReplica
+        && metadata.version() > 0
+        && node.nanos() - startedAt < LONG_LOST_NANOS
+        && replicas.controller().filter(Controller::hasRejoined).isPresent();
   }
 
   LogLoads loads() {
@@ -161,6 +175,7 @@ public final class MetadataCache {
         .map(own -> PeerMessage.Update.from(own, metadata.version(), Ids.NO_NODE))
         .filter(update -> !update.forksFrom(metadata))
         .ifPresent(this::adopt);
+    hasFollowedOwnReplica |= replicas.controller().filter(Controller::hasTerm).isPresent();
     if (now >= beatAt || metadata.version() == 0) {
       beat();
     }
@@ -357,7 +372,7 @@ public final class MetadataCache {
   }
 
   void onUpdate(int from, PeerMessage.Update update) {
-    if (update.clusterId() != fence.clusterId()) {
+    if (update.clusterId() != fence.clusterId() || (awaitsOwnReplica() && from != controller())) {
       return;
     } else if (update.forksFrom(metadata)) {
       onForkedUpdate(from, update);
