@@ -108,11 +108,21 @@ public final class Export {
     } else if (!isRetired(id)) {
       ends.add(lane.range());
       long end = logOf(id).map(it -> copy(it, id, 0, OPEN)).orElse(0L);
-      if (parents.contains(id) || logOf(id).filter(LogCopies::hasEveryCommit).isEmpty()) {
+      if (parents.contains(id) || !hasEveryCommit(lane.log())) {
         findings.miss(Findings.of(id, end, OPEN, lackOf(id)));
       }
     }
     logOf(id).filter(it -> salvages && !it.hasEveryCommit()).ifPresent(it -> salvage(it, id));
+  }
+
+  /** Damage can pass for a log's end, but not if a child shows a lane that the folders lack. */
+  private boolean hasEveryCommit(int log) {
+    LogCopies copies = logs.get(log);
+    return copies != null
+        && copies.hasEveryCommit()
+        && parents.stream()
+            .filter(id -> Ids.logOf(id) == log)
+            .allMatch(id -> copies.latest.lane(id).isPresent() || isRetired(id));
   }
 
   private void salvage(LogCopies log, long lane) {
@@ -140,7 +150,7 @@ public final class Export {
     if (lane.seal().isEmpty()) {
       ends.add(lane.info().range());
     }
-    boolean mayGoOn = !lane.committed().sealed() && !log.hasEveryCommit();
+    boolean mayGoOn = !lane.committed().sealed() && !hasEveryCommit(lane.info().log());
     boolean isCutShort = mayGoOn && log.replicas.stream().anyMatch(it -> it.cutShort);
     if (isCutShort || (lane.seal().isEmpty() && parents.contains(id))) {
       findings.miss(Findings.of(id, end, OPEN, lackOf(id)));
