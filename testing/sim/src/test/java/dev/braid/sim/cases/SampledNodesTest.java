@@ -111,13 +111,19 @@ class SampledNodesTest {
   @Test
   void aSoughtGroupWaitsForACallWhoseWorkerMustAskWhoLeads() {
     LaneInfo lane = shop.startingLanes.getLast();
-    List<Integer> replicas = replicasOf(lane);
     SimWorker caller = beginLongCall(lane);
+    String name = caller.machine().toString();
+    List<Integer> told =
+        shop.cluster.nodes().stream()
+            .filter(node -> node.broker().report().workers().stream().anyMatch(it -> it.name().equals(name)))
+            .map(SimNode::id)
+            .toList();
+    assertThat(told).containsAll(replicasOf(lane));
     seek();
-    drain(replicas);
+    drain(told);
 
     assertThatAllWaitFor(caller);
-    assertThat(replicasOf(lane)).doesNotContainAnyElementsOf(replicas);
+    assertThat(replicasOf(lane)).doesNotContainAnyElementsOf(told);
   }
 
   @Test
