@@ -115,7 +115,10 @@ class SampledNodesTest {
     String name = caller.machine().toString();
     List<Integer> told =
         shop.cluster.nodes().stream()
-            .filter(node -> node.broker().report().workers().stream().anyMatch(it -> it.name().equals(name)))
+            .filter(
+                node ->
+                    node.broker().report().workers().stream()
+                        .anyMatch(it -> it.name().equals(name)))
             .map(SimNode::id)
             .toList();
     assertThat(told).containsAll(replicasOf(lane));
