@@ -105,8 +105,8 @@ class LateTopicsOfProducersIT {
         out.flush();
         for (int answered = 0; answered < BATCH; ) {
           Reply reply = Reply.CODEC.decode(in.readNBytes(in.readInt()));
-          saved += reply instanceof Reply.Acks ? 1 : 0;
-          answered += reply instanceof Reply.Acks || reply instanceof Reply.Refused ? 1 : 0;
+          saved += reply instanceof Reply.Acks ? Wire.answersIn(reply) : 0;
+          answered += Wire.answersIn(reply);
           full |=
               reply instanceof Reply.Refused it
                   && it.refusal() instanceof Refusal.Busy(String why)

@@ -74,7 +74,7 @@ class ManyTopicsOfProducersIT {
             .formatted(topics, replies, Duration.ofNanos(System.nanoTime() - began).toSeconds());
     System.out.println(summary);
     assertThat(Tenants.stopped(cluster)).as(summary).isEmpty();
-    assertThat(replies).as(summary).containsKeys("Saved", "Refused");
+    assertThat(replies).as(summary).containsKeys("Acks", "Refused");
   }
 
   private void send(LocalNode node, List<LaneInfo> lanes) throws IOException {
@@ -98,8 +98,8 @@ class ManyTopicsOfProducersIT {
           while (unanswered > IN_FLIGHT / 2) {
             Reply reply = Reply.CODEC.decode(read(in));
             if (reply instanceof Reply.Acks || reply instanceof Reply.Refused) {
-              replies.merge(reply.getClass().getSimpleName(), 1, Integer::sum);
-              unanswered--;
+              replies.merge(reply.getClass().getSimpleName(), Wire.answersIn(reply), Integer::sum);
+              unanswered -= Wire.answersIn(reply);
             }
           }
         }

@@ -1,5 +1,6 @@
 package dev.braid.system;
 
+import dev.braid.protocol.wire.AcksReader;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.wire.Reply;
@@ -48,6 +49,17 @@ final class Wire implements AutoCloseable {
 
   Reply next() throws IOException {
     return Reply.CODEC.decode(in.readNBytes(in.readInt()));
+  }
+
+  /** How many answers a reply holds: a refusal is one, and so is each row of acknowledgements. */
+  static int answersIn(Reply reply) {
+    int answers = reply instanceof Reply.Refused ? 1 : 0;
+    if (reply instanceof Reply.Acks acks) {
+      for (AcksReader row = acks.reader(); row.next(); ) {
+        answers++;
+      }
+    }
+    return answers;
   }
 
   boolean isClosedByTheNode() throws IOException {
