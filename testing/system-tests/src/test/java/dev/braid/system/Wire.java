@@ -1,8 +1,8 @@
 package dev.braid.system;
 
-import dev.braid.protocol.wire.AcksReader;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.wire.AcksReader;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.io.DataInputStream;

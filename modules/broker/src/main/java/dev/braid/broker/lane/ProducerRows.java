@@ -46,6 +46,13 @@ final class ProducerRows {
     return -1 - low;
   }
 
+  /** Reads the places where a search begins: see {@link RowPrefetcher}. */
+  long touch() {
+    int last = words.length - 1;
+    long sum = words[last / 4] + words[last / 2] + words[last - last / 4] + words[last];
+    return sum + digests[digests.length - 1];
+  }
+
   /** Of a row as {@link #find} gave it; 0 if there is none. */
   long next(int found) {
     return found < 0 ? 0 : words[2 * found + 1];

@@ -51,6 +51,11 @@ public final class Sequences {
     return rows == null ? 0 : rows.digest(row);
   }
 
+  /** Null if it has none. */
+  ProducerRows rowsOf(long producer) {
+    return producers.get(producer);
+  }
+
   public boolean knows(long producer) {
     return producers.containsKey(producer);
   }
