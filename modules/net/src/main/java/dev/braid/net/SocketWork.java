@@ -1,13 +1,14 @@
 package dev.braid.net;
 
 import dev.braid.protocol.port.Clock;
-import java.util.ArrayDeque;
+import java.util.LinkedList;
 import java.util.Queue;
 
 /**
  * The connections of one loop that have bytes to read or to write. Those that it has dialled, and
  * its peers', go first, and all in every turn. A node's clients follow.
  */
+@SuppressWarnings("JdkObsolete") // An ArrayDeque that cannot grow on a full heap forgets them all.
 final class SocketWork {
   /** A turn reads clients' sockets for so long. Then peers, timers and the disk go on. */
   private static final long CLIENTS_NANOS = Clock.MILLISECOND / 2;
@@ -15,9 +16,9 @@ final class SocketWork {
   final SocketStream.Buffers buffers = new SocketStream.Buffers();
 
   /** A connection is in each at most once. */
-  final Queue<NettyConnection> toRead = new ArrayDeque<>();
+  final Queue<NettyConnection> toRead = new LinkedList<>();
 
-  final Queue<NettyConnection> toWrite = new ArrayDeque<>();
+  final Queue<NettyConnection> toWrite = new LinkedList<>();
 
   /** Null unless the loop is a node's. */
   private final ClientSockets clients;
