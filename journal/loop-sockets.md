@@ -46,6 +46,25 @@ Three runs of `steady` side by side, on ten cores each and one disk, gave the br
 **Naps cost a loaded node more than they save.** A commit waits for three of them: on the follower for the entry and for its disk, and on the leader for the answer. At the peak the loop woke only 0.01 times a message, and the median had risen by 4 ms.
 So a node's turns are now at most 1 ms, and a quarter of that while it works for over half of its time. That came after the runs above.
 
+### Other sizes, with the final pace
+
+Three nodes and their clients on four cores of a busy machine, one run of each, with the new producer and the old broker. Its latencies mean little.
+
+| before, after | brokers' CPU | clients' CPU | context switches |
+| --- | --- | --- | --- |
+| half of `steady` | 124, 88 | 59, 48 | 2.82, 1.77 |
+| 40 messages of 1 MB a second | 20,992, 18,058 | 5,992, 5,331 | 127, 120 |
+| 4,000 of 10 KB, with TLS | 576, 555 | 134, 142 | 8.3, 6.8 |
+| 100 of 40 bytes, while the nodes still compile | 7,446, 8,072 | 1,450, 1,433 | 53, 47 |
+
+In half of `steady`, system calls fell only from 8.1 to 7.8 a message. Of those, 4.7 send or receive, 0.3 poll, and 0.3 write or sync a file.
+Another 2.2 are futexes, 0.9 of them the handlers' and the generator's. So only fewer packets can save many more.
+
+### What a packet costs now
+
+From a profile of one node with 2,000 sockets and TLS, in µs a message: polling 1.3, receiving 2.5, decrypting 2.9, encrypting 2.8, and sending 11, which on loopback includes the delivery.
+The cipher is a small part of TLS. The rest looks like cache misses in each socket's engine, but huge pages for `malloc` gained nothing clear (2.9 again).
+
 ## The compiler's limits stay
 
 They were lowered because [a sale takes every rare branch at once](sudden-events.md).
@@ -57,6 +76,22 @@ They were lowered because [a sale takes every rare branch at once](sudden-events
 
 The clients' flags were the same in both rows, so over half of the gain in `steady` is probably the VM's noise. In `cliff` the compilers took twice as much, and four of its five seconds were worse.
 The default limits on inlining, in nodes and clients, gave 29.9 and 35.7 against 30.1 and 37.6, and a node was 94 MB larger.
+
+## Syncs stay as they are
+
+The disk's threads take a third of a node's CPU in `steady`: 60% of that in the sync, 18% in the write, and 11% in waiting for the next. A small C program appended 7 KB at a time, on ext4 with no journal. Three runs of each, in µs of CPU a sync:
+
+| | one file | fifteen files at once, with a pause after each sync |
+| --- | --- | --- |
+| write and `fdatasync` (kept) | 170 to 182 | 129 |
+| `O_DSYNC` | 155 to 180 | |
+| `fallocate` of the whole file, keeping its size | 122 to 137 | 116 to 118 |
+| the same, 256 KB at a time | | 122 to 125 |
+| zeros written ahead, their cost included | 60 to 87 | |
+| direct writes to a reused file | 48 to 57 | |
+
+Allocating ahead needs no new format, but saves 4 to 9% once files are written side by side, and takes space that no budget counts.
+The last two save half or more, since a sync then writes no inode. But a segment would no longer end where its file does. That changes recovery, repair and export, and was not built.
 
 ## Wrong guesses
 
