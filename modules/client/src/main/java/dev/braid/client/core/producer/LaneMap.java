@@ -16,6 +16,8 @@ import java.util.Optional;
  * are always in one outbox, in order, and none can overtake another through any lineage.
  */
 final class LaneMap {
+  private static final int GUESSES = 3;
+
   private long[] starts;
   private long[] lanes;
   private int size;
@@ -42,7 +44,21 @@ final class LaneMap {
     return starts[index] > key.start() || endOf(index) < key.end();
   }
 
+  /**
+   * Most lanes are about as wide as each other, so it first guesses by that. Each step of a binary
+   * search is a cache miss to a producer that sends little.
+   */
   private int indexOf(long position) {
+    long width = Position.END / size;
+    long guess = position / width;
+    for (int i = 0; i < GUESSES; i++) {
+      int index = (int) Math.max(0, Math.min(guess, size - 1));
+      if (starts[index] <= position && position < endOf(index)) {
+        return index;
+      }
+      long step = Math.floorDiv(position - starts[index], width);
+      guess = index + (step == 0 ? 1 : step);
+    }
     int found = Arrays.binarySearch(starts, 0, size, position);
     return found >= 0 ? found : -found - 2;
   }

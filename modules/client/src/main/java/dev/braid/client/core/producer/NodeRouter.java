@@ -8,6 +8,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Request;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -76,7 +77,7 @@ final class NodeRouter {
   private final Links links;
   private final int districts;
   private final ProducerBudget budget;
-  private final Map<Integer, Home> homes = new TreeMap<>();
+  private final Map<Integer, Home> homes = new HashMap<>();
   private boolean relays;
   private OptionalInt machine = OptionalInt.empty();
 
