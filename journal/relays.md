@@ -53,3 +53,23 @@ That can still happen if a NAT's own network has the nodes' prefix, and the load
 | `slow-broker` | 62; 65 | 1,952; 1,888 | 6.05; 5.31 | 3; 3 |
 | `lost-zone` | 76; 73 | 2,121; 1,513 | 6.13; 5.36 | 0; 0 |
 | `double-load` | 57; 59 | 753; 404 | 5.24; 4.14 | 12; 3 |
+
+## A full node drew questions
+`double-load --load-packets 80000 --broker-packets 13000`, on seed 302, still collapsed with the tick: a message then cost 0.5 `Reach`, and as many answers.
+Each prompt answer earned its producer a question. Half the nodes were healthy, so they paid for a question about every late send, and all of those went to the nodes that were full.
+A relay's window also shrank to 14 requests, which saves no packet now that they share one. The rest waited a second in the relay, were refused, and came again.
+
+These runs are from before brokers stopped giving way in such a surge. One run each.
+
+| change | sends waiting after second 7 | in the end |
+| --- | ---: | --- |
+| none | 67,700 | 281,000 after second 12 |
+| queueing narrows the window to 64 KB at least | 57,400 | not run |
+| a prompt answer earns a sixteenth of a question | 7,500 | Not run. With the window it failed `LostRelaysTest`: a lost zone needs many questions at once |
+| after a question that found nothing wrong, 16 prompt answers earn none | 12,100 | closing p99 2,898 ms, longest write 5,684 |
+| **that, and the window** | 9,600 | recovered: closing p99 72 ms, longest write 2,097 |
+
+With both, `cold-start`, `lossy-broker` and `lost-zone` recovered on seed 2, with longest writes of 2,391, 2,914 and 1,539 ms. `lossy-broker` on seed 1 had 4,335, since its leader left in the fifth second.
+
+**A stale queue excused silence.** After two slow trips, a relay told producers that a silent node was only behind, however long ago those trips were. So a lossy relay kept its sends.
+The excuse now runs from when the node last spoke (`RelaySilenceTest`).
