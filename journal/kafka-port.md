@@ -62,3 +62,45 @@ After a seal or a restart, that is the answer to an honest retry, and also to a 
 - By reading: a batch behind one with a wrong checksum passed for its connection's first.
 
 Jazzer ran 630,000 streams, 880,000 requests and 1,180,000 batches without a finding. It does not instrument the library.
+
+## The cost
+
+The aim was under 10 ms more, and under twice the native CPU. The medians and the CPU meet it. The p99 missed it in three runs of twelve: twice by far at 300 a second, and once by 2 ms at 20,000.
+The machine was shared, and those were not traced. The CPU is the nodes' whole, so at low rates it is mostly that of their commits.
+
+```
+     20 B    300/s native median    5.4 ms  p99   19.4 ms  nodes' CPU   2473.3 us a message
+     20 B    300/s kafka  median    9.3 ms  p99  114.2 ms  nodes' CPU   2880.0 us a message
+     20 B    300/s native median    4.3 ms  p99   37.9 ms  nodes' CPU   2593.3 us a message
+     20 B    300/s kafka  median   10.4 ms  p99  101.7 ms  nodes' CPU   3306.7 us a message
+     20 B    300/s native median    3.0 ms  p99   23.2 ms  nodes' CPU   2340.0 us a message
+     20 B    300/s kafka  median    1.6 ms  p99    8.7 ms  nodes' CPU   1993.3 us a message
+     20 B  20000/s native median    5.2 ms  p99   14.9 ms  nodes' CPU     50.3 us a message
+     20 B  20000/s kafka  median    7.4 ms  p99   17.2 ms  nodes' CPU     71.3 us a message
+     20 B  20000/s native median    5.2 ms  p99   10.2 ms  nodes' CPU     49.9 us a message
+     20 B  20000/s kafka  median    7.2 ms  p99   15.7 ms  nodes' CPU     70.1 us a message
+     20 B  20000/s native median    5.2 ms  p99   10.9 ms  nodes' CPU     55.1 us a message
+     20 B  20000/s kafka  median    7.7 ms  p99   22.7 ms  nodes' CPU     77.3 us a message
+  10000 B    500/s native median    1.5 ms  p99    5.3 ms  nodes' CPU   1544.0 us a message
+  10000 B    500/s kafka  median    1.7 ms  p99    6.6 ms  nodes' CPU   1504.0 us a message
+  10000 B    500/s native median    1.3 ms  p99    8.9 ms  nodes' CPU   1228.0 us a message
+  10000 B    500/s kafka  median    1.6 ms  p99    3.6 ms  nodes' CPU   1628.0 us a message
+  10000 B    500/s native median    1.3 ms  p99    3.6 ms  nodes' CPU   1396.0 us a message
+  10000 B    500/s kafka  median    1.7 ms  p99    5.3 ms  nodes' CPU   1656.0 us a message
+1000000 B      8/s native median    5.9 ms  p99   14.6 ms  nodes' CPU  22000.0 us a message
+1000000 B      8/s kafka  median    6.6 ms  p99   14.9 ms  nodes' CPU  24250.0 us a message
+1000000 B      8/s native median    5.8 ms  p99   16.6 ms  nodes' CPU  24000.0 us a message
+1000000 B      8/s kafka  median    7.5 ms  p99   18.5 ms  nodes' CPU  25500.0 us a message
+1000000 B      8/s native median    5.7 ms  p99   15.8 ms  nodes' CPU  22750.0 us a message
+1000000 B      8/s kafka  median    7.3 ms  p99   13.6 ms  nodes' CPU  26000.0 us a message
+```
+
+## The check
+
+Each timetable ran on three cores of a busy machine, where the check asks for five. Nothing was lost, reordered or stored twice.
+
+| timetable | messages | what else |
+| --- | ---: | --- |
+| `kafka`, first form | 74,211 | It ended after four faults of eight: the driver sent kcat's messages natively. One second of the native producers missed 50 ms |
+| `kafka` | 131,449 | **It failed.** [One send of kcat's waited 5.008 s](bugs/frozen-kafka-gateway.md), and one second of the native producers had a p99 of 61 ms |
+| `kafka_sale` | 35,968 | It passed. Three sales from six Kafka producers split their lanes, Python workers got everything in order, and 10 lanes were open at the end, as at the start |

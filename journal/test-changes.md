@@ -950,3 +950,8 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | `PrincipalQueuesTest`, `FramingFuzzTest` | They call the new signatures, with the same loads and assertions | [A queue holds sockets](loop-sockets.md), and `FrameReader` is no longer a channel's handler |
 | `NetworkTest.orderHoldsWhileConnectionsMoveToTheLoop` | It is now `…AreExpedited`, with the same body | No socket moves |
 | `LostChangeTest.aLogThatReopensWithItsEarlierMembersDoesNotGoUnnoticed`, `log-reopens-without-a-node.sh` | They require that the node runs on and that health names the export, where they required that it stops and names it. The test also restarts the cluster. The script still requires every message once, now from a group and from one export of all folders, which it had required to fail | The same |
+
+## The Kafka port
+
+`ClientTrustIT.theLeadersAddressChangesUnderLoad` lost a batch of kcat's once, and [the port was changed](kafka-port.md#the-first-batch-is-not-always-the-oldest). That test's load, timing and assertions are as they were.
+Its control required that the Java client lose records when the leader's ID changes. It is now `theLeadersIdChangesTooSoThatFreshBatchesOvertake`, runs every client, and requires that none is lost.
