@@ -23,7 +23,8 @@ public final class KafkaSender {
         producer.send(
             record,
             (_, error) ->
-                System.out.println(words[0] + (error == null ? " saved ?" : " unknown ? " + error)));
+                System.out.println(
+                    words[0] + (error == null ? " saved ?" : " unknown ? " + error)));
       }
     }
   }

@@ -1,0 +1,22 @@
+# frozen-kafka-gateway
+
+- Status: open
+- Class: Delays
+- Found by: the check's timetable `kafka`
+
+## How it showed
+
+With its timeouts at 1 s, one of kcat's sends waited 5.008 s when its gateway froze. The machine stalled for 1.1 s of that. In the run's three other freezes the longest wait was 3.2 s.
+
+## Cause
+
+A Kafka client leaves a silent node only at its own timeouts, and may meet several in turn. kcat's log shows 1.5 s for its batch, and then 1 s for its metadata, which it had asked of the same node.
+It then dialled that node again. The rest was not traced. With default timeouts the wait is 30 s or more.
+
+## Fix
+
+None. A frozen node can tell its clients nothing, and Kafka's protocol lets no other node speak first.
+
+## Test
+
+Cannot be tested: by a marked test, since at these timeouts it depends on which node the client asks. `testing/check/run kafka` shows it in some runs, as B14.
