@@ -44,8 +44,28 @@ reads the request from its socket, and gives it a fresh deadline. So each reques
 Two cheaper cures for the clones fail. A new session for each stream does not help, since a clone cannot know whether its last write on the old stream arrived.
 Refusing every presumed duplicate would fail honest producers whose gateway died at a split, which is when a gateway is most likely to die.
 
+Each of the first four tests was seen to fail with its cure taken out.
+
+## What the check and a reading found
+
+The timetable `grpc` kills and freezes each gateway at a seal. Both runs had three cores of a busy machine, where the check asks for five.
+
+| run | messages | lost, stored twice or out of order | longest write |
+| --- | --- | --- | --- |
+| First | 209,150 | 0 | **29 s** through gRPC; and 5.9 s for any client in a fault during which the machine stalled |
+| After the search was mended | 161,563, of which 60,129 through gRPC | 0 | 1.3 s after a kill, 2.9 s after a freeze |
+
+**A wrong guess:** that the 29 s came from the order in which lanes were searched. Newest first is better, and was kept. But the cause was that a read past a lane's end did not give the end,
+so the search began at 2^63 and doubled its way down, in over 50 calls for each lane. It showed only when the windows were made to grow fourfold, overflowed, and failed `GrpcIT`.
+
+A quarter of the heap was first the whole limit. But gRPC keeps half-read requests in direct memory, of which a node has 256 MiB whatever its heap. The limit is now also half of that.
+
+The cost is in [the manual](../docs/grpc.md#cost). The aim was under 10 ms and under twice the CPU. Medians meet both. At 1 MB the p99 is 8 to 15 ms above Java's, which misses it.
+At these light loads most of the nodes' CPU goes on syncs and replication, which flatters the ratio. Under the heavier loads both clients missed the 10 ms, and one Python process could not both send and handle 50,000 a second.
+
 ## What is left
 
 - Each stream has its own connections to the nodes, as a Java client has. Streams of one principal could share them.
+- A TypeScript handler that blocks the event loop for over 2 s loses its batch each time, and is only warned of. Heartbeats from a worker thread would cure that.
 - The simulator does not run the gateway, only the cores that it is made of. The warm-up does not rehearse it.
 - `mypy` checks the Python client without stubs for `grpcio` and `protobuf`, which were not to be had where it was built.

@@ -955,3 +955,9 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 
 `ClientTrustIT.theLeadersAddressChangesUnderLoad` lost a batch of kcat's once, and [the port was changed](kafka-port.md#the-first-batch-is-not-always-the-oldest). That test's load, timing and assertions are as they were.
 Its control required that the Java client lose records when the leader's ID changes. It is now `theLeadersIdChangesTooSoThatFreshBatchesOvertake`, runs every client, and requires that none is lost.
+## Clients of the gateway
+
+| Test | Change | Why |
+| --- | --- | --- |
+| The check's J1 | An answer whose ID is `?` matches any delivered ID | A Kafka producer is given none. The Java, Python and TypeScript clients still give theirs |
+| `GrpcMemoryIT` | It waits until the node has scaled its buffers, and counts the streams that are open at the end. It has 300 streams, not 100, and a case with a large heap. Its bound is the same | It summed over time, and so counted a stream that was ended in its last window, before the client had read that |
