@@ -30,6 +30,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it
+- [The flat producer](flat-producer.md): batches in both directions, and why there is no ring
 - [Waiting for room](waiting-for-room.md): a send gets its ID before it waits, and only the next thread is woken
 - [Named producers](named-producers.md): watermarks belong to positions, and follow a seal in pages; and [a review of their first form](review-named.md)
 - [Clients go around a node that they cannot use](unusable-nodes.md)

@@ -23,5 +23,5 @@ Records and log entries keep their bytes, so stored data needs no migration.
 - A frame is a `byte[]`. Its sender never changes it after `Connection.send`, and its receiver owns the array that `onFrame` gives it. So the ports stay as they are, and the simulator runs the same cores.
   Pooled buffers with reference counts were the alternative. An array of 400 bytes costs tens of nanoseconds, against 12 µs for its packet, and a buffer that is reused too early would store one payment's bytes under another's number.
 - A node that keeps part of a frame for longer than an entry takes must copy that part, or count the whole frame in its memory budget.
-- A producer's ring owns a record from `send` until its outcome is known. Each transmission copies from the ring.
+- A producer owns a record from `send` until its outcome is known. Each transmission copies it into a frame. The plan was a ring, but [an array for each record is as cheap](flat-producer.md).
 - The network writes all that a turn of the loop has sent on a connection in one system call. A core that wants frames to share a packet sends them in one turn.
