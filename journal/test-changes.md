@@ -920,6 +920,7 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | Test | Change | Why |
 | --- | --- | --- |
 | `BufferedNamedProducerTest.anErrorOnTheWayToTheLoop…` | The loop takes the earlier send before the error, and so learns of it at a timer, as in `FullHeapTest`. `anErrorOnTheLoopFailsTheSends…` is new, and covers sends that it has not taken | The error strikes where a task is submitted. A send that joins an earlier one's batch submits none |
+| `ProducerOutageTest.aSavedSendIsLetGo…` | It runs the loop's tasks after the answer. No time passes, and the assertions are the same | Futures are now completed by a task of the same turn, which the fake loop does not run by itself |
 | `Machine.limitCpu`, `Trap.count` | Each append in a frame counts as one event, as when it had a frame to itself | Batching had lightened the load of `SealedBacklogTest` and the scorecard, and the test of an open bug passed. No limit has changed |
 | `OrderTest.childrenAreSealedUnder…`, and the test of `StuckTest` that pauses a producer at its fifth append | The simulated network gives each append a frame to itself (`Aim.betweenAppends`). Nothing else has changed | Their faults come between two appends that now share a frame |
 | `SpreadTest.aSplitGetsItsLeaderKilled…` | **Weaker** in one line: the report must count a frame for every 20 messages, where it was every 2 | The line shows that the brokers' counters reach the report. Messages now share frames: 9,334 took 3,064. Every message must still be delivered |

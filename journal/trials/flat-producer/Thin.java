@@ -86,7 +86,8 @@ public class Thin implements Loop {
     List<Integer> ids = IntStream.rangeClosed(1, nodes).boxed().toList();
     return new Routes(
         IntStream.range(0, lanes)
-            .mapToObj(i -> new Routes.ToLane(Ids.of(1 + i, 1 + i % nodes), 0, Range.ALL.part(i, lanes)))
+            .mapToObj(
+                i -> new Routes.ToLane(Ids.of(1 + i, 1 + i % nodes), 0, Range.ALL.part(i, lanes)))
             .toList(),
         ids.stream().map(i -> new Routes.ToLog(i, 1, i, List.of(i))).toList(),
         ids.stream().map(i -> new Routes.ToNode(i, new Address("node", i))).toList());
@@ -109,9 +110,11 @@ public class Thin implements Loop {
     Producer[] all = new Producer[4_000];
     Set<OpenProducer> open = new HashSet<>();
     Arrays.setAll(
-        all, i -> new BufferedProducer(host, maps, contact, "t", 1 + i, ProducerOptions.DEFAULT, open));
+        all,
+        i -> new BufferedProducer(host, maps, contact, "t", 1 + i, ProducerOptions.DEFAULT, open));
     IntStream.range(0, 100_000).forEach(i -> loop.turn());
-    System.out.printf("idle: %d bytes, %d timers;", (heap() - heap) / all.length, loop.timers.size());
+    System.out.printf(
+        "idle: %d bytes, %d timers;", (heap() - heap) / all.length, loop.timers.size());
     Message[] messages = new Message[4096];
     byte[] value = new byte[300];
     Arrays.setAll(messages, i -> Message.of("merchant-" + i, "order-" + i, value));
@@ -124,7 +127,8 @@ public class Thin implements Loop {
           loop.turn();
         }
       }
-      rounds[round] = (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start) / 150_000;
+      rounds[round] =
+          (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start) / 150_000;
     }
     var last = all[0].send(messages[0]);
     IntStream.range(0, 20).forEach(i -> loop.turn());

@@ -56,6 +56,7 @@ class ProducerOutageTest {
     byte[] record =
         Records.encode(producer.id(), 1, fake.host.loop().nanos(), message(WORKING_KEY, 0));
     answer(Reply.Acks.of(WORKING_LANE, 1, Records.digest(0, record, 0, record.length), false));
+    runTasks();
 
     System.gc();
     assertThat(saved.get()).isNull();
