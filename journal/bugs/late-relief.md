@@ -27,9 +27,11 @@ Two more changes were built, and not kept. Waiting longer for the takers' answer
 - When a first round was called off, the circuit breaker cut the next to one lane. That counted as relief, so the rest waited 0.8 s more, and by then the takers were slow too. Now only a whole round counts. Seeds 5 and 13 shed 17 lanes of 20, not 9.
 - A new leader reports no load at first, and does not know what was too much for the last. Each lent lane judged by itself that its home had room, so all 17 went back and overloaded it again. Now the lanes that leave a log together are counted together. On seeds 4 and 23, 4 and 5 go back. Several lenders still do not count each other's.
 
-Two causes that it showed are left:
+A taker's latest commit was compared with the shedder's standing delay, which lags, and which stops at 255 ms. The shedder's own large entries slowed the takers' commits to over half of that, so one seed shed one lane in 9 s.
+A move now also goes by the latest delay, and at 255 ms any quicker taker will do. That test failed on 3 seeds of 24 before, on 2 or 3 with either change alone, and on none with both. For splits, the same rule split lanes where every disk was slow.
 
-- A taker's latest commit is compared with the shedder's standing delay, which lags: 47 ms against 61, when sends took 165. So moves are called off. On earlier traces, 3 seeds of 24 shed only 8 to 10 lanes, which was enough to catch up, but fails that test.
+One cause that it showed is left:
+
 - On 8 seeds of 24 the overloaded leader also gave way. The slowest of them needed 9 s to clear its backlog. Why it gave way is not traced.
 
 ## Cost

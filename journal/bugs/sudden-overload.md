@@ -14,7 +14,7 @@ So that [the catch-up after an outage](../relief.md) was not taken for overload,
 
 ## Fix
 
-A new leader now has 2 s to catch up, and not 5. That wait alone used up all the time that a write may take. A log that has taken in a lane still waits 5 s, so that lanes do not bounce.
+A new leader now has 2 s to catch up, and not 5. That wait alone used up all the time that a write may take. A log that has taken in a lane still waits 5 s, so that lanes do not bounce, unless it is [behind](../full-size-runs.md#the-cold-start).
 
 The leader cannot see the backlog, which is in the producers, so it cannot tell whether that is shrinking. A time is all that it has.
 

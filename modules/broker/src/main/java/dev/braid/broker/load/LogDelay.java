@@ -19,7 +19,7 @@ public final class LogDelay {
 
   /**
    * How long a peak is remembered: of logs that were all full, the first to catch up has no more
-   * room than the rest. A log that has taken in a lane sheds nothing for as long.
+   * room than the rest.
    */
   private static final long MEMORY_NANOS = 5 * Clock.SECOND;
 
@@ -27,7 +27,8 @@ public final class LogDelay {
   private static final long CATCH_UP_NANOS = 2 * Clock.SECOND;
 
   private final Clock clock;
-  private long shedsAfter;
+  private final long shedsAfter;
+  private long tookALaneAt = Long.MIN_VALUE / 2;
   private final Int2ObjectHashMap<TopicDelay> topics = new Int2ObjectHashMap<>();
   private int queueingMillis;
   private int latestMillis;
@@ -81,6 +82,13 @@ public final class LogDelay {
 
   /** The topics that should shed lanes. */
   public List<Integer> overloadedTopics() {
+    return isSettling() ? List.of() : slowTopics();
+  }
+
+  /**
+   * The topics whose delay has stayed over the target, since this leader has had time to catch up.
+   */
+  public List<Integer> slowTopics() {
     long now = clock.nanos();
     return topics.keySet().stream()
         .filter(topic -> now > shedsAfter)
@@ -108,9 +116,17 @@ public final class LogDelay {
     return topics.containsKey(topic) ? topics.get(topic).millis() : 0;
   }
 
-  /** A lane that moves in may bring a backlog, as an outage does for a new leader. */
   public void onLaneMovingIn() {
-    shedsAfter = clock.nanos() + MEMORY_NANOS;
+    tookALaneAt = clock.nanos();
+  }
+
+  /**
+   * Whether it must keep its lanes for now, so that one which has moved in does not bounce. A log
+   * that is behind has only as long as a new leader, for the backlog that the lane may have
+   * brought.
+   */
+  private boolean isSettling() {
+    return clock.nanos() - tookALaneAt < (isBehind() ? CATCH_UP_NANOS : MEMORY_NANOS);
   }
 
   public void onShed() {

@@ -10,6 +10,7 @@ import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogMessage;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.cluster.SimNode;
@@ -86,6 +87,23 @@ class SickNodeTest {
 
     shop.close();
     assertThat(shop.marks("log.gave_way")).isZero();
+  }
+
+  @Test
+  void oneThatIsSlowGivesWayThoughItHasJustTakenInALane() {
+    open(12);
+    shop.everyone().at(1_800);
+    shop.run(3);
+    LaneInfo other =
+        shop.startingLanes.stream().filter(it -> it.log() != log).findFirst().orElseThrow();
+    shop.admin.start(
+        new Operation.MoveLane(shop.startingLanes.getFirst().id(), other.log()), _ -> {});
+    shop.admin.start(new Operation.MoveLane(other.id(), log), _ -> {});
+    shop.run(0.2);
+    assertThat(shop.marks("seal.move")).isEqualTo(2);
+    shop.world.network().impair(victim.machine(), 20 * MILLISECOND, 0);
+
+    assertGivesWayWithin(3);
   }
 
   /** Each producer sends so seldom that redirects go on for seconds. */
