@@ -27,6 +27,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The data path: frames, and who owns a buffer](data-path.md)
 - [Runs at full size](full-size-runs.md)
 - [The loop works its own sockets](loop-sockets.md)
+- [A restart that counts as a pause](resuming.md): a design and its model
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it

@@ -4,3 +4,41 @@
 Do the budgets and the new relays carry Tallyway on 300 real brokers, and how far is Braid then from a skeleton with only the packets and fsyncs?
 
 One machine cannot say. The simulator has 30 brokers and no cost of CPU. The machines' tunnels grow dearer with the number of machines that talk, so the skeleton's tail was 32 to 38 ms on 30 brokers, and 63 on 300. And 5e4459dc collapsed only at full size.
+
+## The run of 87d2dddb
+`tallyway-short.yaml` ran once on 300 brokers and 150 load machines, of 4 cores each, without TLS. The skeleton then ran for 25 s on the same machines, with a relay tick of 5 ms and no split or fault.
+Every packet passed through a software tunnel. The median machine had 2% of its CPU stolen, and the worst 53%. On one broker, TCP's median round trip was 11 ms.
+
+| | d4f5477, on other machines | **87d2dddb** | skeleton | the aim |
+| --- | --- | --- | --- | --- |
+| safe; failed sends; map fetches | yes; 0; 0 | yes; 0 of 160 million; 0 | | met |
+| longest write | 5.2 s | **9.8 s**; 2.1 after the cold start | | 5 s: missed |
+| other keys' median, to acknowledgement | 39 ms | 38 | 25 | |
+| their p99 in a typical second | 110 ms | **102** | 60 | 75: missed |
+| in the worst second | 247 ms | **1,647** for lane-mates; 142 for the rest | 70 | 105: missed |
+| the hot key's p99 | 281 ms | **232** | 48 | 150: missed |
+| packets a message, before the sale | 4.4 | **4.02** | 3.62 | 3.8: missed |
+| seals; sends redirected | 2,770; 5.6% | 141; 0.33% | | 300; 1%: met |
+| brokers' cores, before the sale | 197 | 169 | | |
+| changes of leader | about 50 | 62 | | |
+| a fresh group rereads everything | 22 s | 9 s | | |
+| most open files on a broker | 2,797 | 5,599; the median had 2,882 | | |
+
+**It did not collapse.** The load began at its full rate on cold nodes, 820,000 sends were waiting after 5 s, and the backlog had gone after 12.
+The machines cost 398 core-hours, of which 144 went in starting them and 82 between the last fetch and their return.
+
+### The cold start
+In the first 3 s, sixteen lanes split and over twenty slow leaders gave way. Log 217 was on a machine with a fifth of its CPU stolen, and took in a lane after 1.5 s. It then shed nothing until second 9, and the long waits ended when it did.
+The code explains that: a log that had agreed to a move did nothing for 5 s, and only then began the 1.5 s in which it judges its machine.
+
+Now it judges its machine meanwhile, since a hand-over moves no lane, and a log that is over 100 ms behind waits only 2 s. That has not run at full size.
+
+### The split
+The sale's lane was sealed 0.2 s into the ramp, at 12,780 messages a second. In the next second its broker's packets doubled, and its process took 1.2 cores. Relays refused 205,000 sends in the whole run.
+The likely cause is that each of 20,000 producers must be refused once by the parent, and lane-mates' sends wait behind those in the relays' queues. It was not traced.
+
+Three of the sale's twenty children were on machines that could not carry 11,000 a second, and split again. The hot key's p99 rose to 370 to 590 ms in those seconds.
+
+### The typical second
+A leader took 18 ms to save a send, on average. Collections were short: a median of 5 ms on brokers, and 7 in clients, where one in ten took over 25.
+Questions about late sends (`Reach`) and their answers were 0.05 frames a message.

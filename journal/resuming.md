@@ -46,7 +46,7 @@ Those two were argued, and not modelled.
 - The node's metadata, incarnation and fences are not modelled.
 
 ## The search
-CI searches two starts and one candidacy: 1.3 million states. Under hash compaction, it also held with three starts (19 million).
+CI searches two starts and one candidacy: 1.3 million states. Under hash compaction, it also held with three starts (19 million), and with two candidacies (28 million).
 
 - The first model had the memo's write, and each testimony, as steps of their own. It outgrew 4 GB. Now a memo is written by the step that sends, and a round of testimonies is one step; `rejoin.pml` covers their interleaving.
 - Three starts gave four counter-examples. One drew an epoch's random bits twice, and was the model's fault.
