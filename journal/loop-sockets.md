@@ -43,8 +43,12 @@ Three runs of `steady` side by side, on ten cores each and one disk, gave the br
 
 **The loop alone was cheapest, and lost.** A full loop looks cheap because requests share its system calls while they wait. To try it again, raise `FEW_SOCKETS` and `FEW_BYTES` in `ClientWrites`.
 
-**Naps cost a loaded node more than they save.** A commit waits for three of them: on the follower for the entry and for its disk, and on the leader for the answer. At the peak the loop woke only 0.01 times a message, and the median had risen by 4 ms.
+**Naps lengthen a loaded node's commits.** A commit waits for three of them: on the follower for the entry and for its disk, and on the leader for the answer. At the peak the loop woke only 0.01 times a message, and the median had risen by 4 ms.
 So a node's turns are now at most 1 ms, and a quarter of that while it works for over half of its time. That came after the runs above.
+
+**The shorter naps mended the median, and not the tail.** On a third VM, with the new producer, the median was 9.3 and 9.5 ms, but the number was 103 and 102, and the brokers took 32 to 33 µs at the peak where they had taken 29 to 31.
+Quicker commits probably mean more entries, and so more syncs and packets. With the new broker and its slower pace the number was 43, 48 and 50, which is still worse than before this change.
+Nobody has timed the two lengths of nap in turn: the second argument in `Pace.ofNode` chooses. Nor has the sale been run with TLS again.
 
 ### Other sizes, with the final pace
 
