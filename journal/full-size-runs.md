@@ -28,13 +28,13 @@ Every packet passed through a software tunnel. The median machine had 2% of its 
 The machines cost 398 core-hours, of which 144 went in starting them and 82 between the last fetch and their return.
 
 ### The cold start
-In the first 3 s, sixteen lanes split and over twenty slow leaders gave way. Log 217 was on a machine with a fifth of its CPU stolen, and took in a lane after 1.5 s. It then shed nothing until second 9, and the long waits ended when it did.
+In the first 3 s, nineteen slow leaders gave way, and twelve lanes had split after 4. Log 217 was on a machine with a fifth of its CPU stolen, and took in a lane after 1.5 s. It then shed nothing until second 9, and the long waits ended when it did.
 The code explains that: a log that had agreed to a move did nothing for 5 s, and only then began the 1.5 s in which it judges its machine.
 
 Now it judges its machine meanwhile, since a hand-over moves no lane, and a log that is over 100 ms behind waits only 2 s. That has not run at full size.
 
 ### The split
-The sale's lane was sealed 0.2 s into the ramp, at 12,780 messages a second. In the next second its broker's packets doubled, and its process took 1.2 cores. Relays refused 205,000 sends in the whole run.
+The sale's lane began to split at 12,780 messages a second, and was sealed 0.2 s later. In the next second its broker's packets doubled, and its process took 1.2 cores. Relays refused 205,000 sends in the whole run.
 The likely cause is that each of 20,000 producers must be refused once by the parent, and lane-mates' sends wait behind those in the relays' queues. It was not traced.
 
 Three of the sale's twenty children were on machines that could not carry 11,000 a second, and split again. The hot key's p99 rose to 370 to 590 ms in those seconds.

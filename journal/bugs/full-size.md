@@ -6,15 +6,15 @@
 
 ## How it showed
 
-In the first run at full size, 1.2% of sends timed out. In a later one, 5e4459dc fell behind in its first second, and other keys' p99 reached a minute.
+On 300 brokers, 5e4459dc fell behind in its first second, and other keys' p99 reached a minute. 87d2dddb carried the load, but other keys' p99 was 102 ms, lane-mates waited 1.6 s at the split, and a write waited 9.8 s in the cold start.
 
 ## Cause
 
-See [the earlier record](../scale.md), and [the collapse](../collapse.md).
+See [the collapse](../collapse.md), and [the later run](../full-size-runs.md).
 
 ## Fix
 
-Budgets end the collapse in the simulator. They have not run at full size.
+Budgets ended the collapse. What was changed for the delays that are left has not run at full size.
 
 ## Cost
 
