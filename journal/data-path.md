@@ -8,8 +8,8 @@ A skeleton that works **once for each packet or entry, and treats a message as b
 
 | frame | from, to | holds |
 | --- | --- | --- |
-| appends | a producer, a leader | all that the producer has for that node in one turn of its loop. The topic and whatever else is common stand once. Each append is fixed-width fields and its record. Named producers use the same frame |
-| acknowledgements | a leader, a producer | a fixed-width row for each lane that an entry advanced. A named producer has a row for each outcome |
+| appends | a producer, a leader | all that the producer has for that node in one turn of its loop. The topic and whatever else is common stand once. Each append is its record, and the fields in which it differs from the one before. Named producers use the same frame |
+| acknowledgements | a leader, a producer | a row for each run of a lane's appends. A named producer has a row for each outcome |
 | relay | a producer, its relay | a node's ID, and a frame for that node |
 | relayed | a relay and a leader, both ways | the frames of many clients, each behind its client's ID. The relay copies them, and does not decode them |
 

@@ -962,3 +962,10 @@ Its control required that the Java client lose records when the leader's ID chan
 | --- | --- | --- |
 | The check's J1 | An answer whose ID is `?` matches any delivered ID | A Kafka producer is given none. The Java, Python and TypeScript clients still give theirs |
 | `GrpcMemoryIT` | It waits until the node has scaled its buffers, and counts the streams that are open at the end. It has 300 streams, not 100, and a case with a large heap. Its bound is the same | It summed over time, and so counted a stream that was ended in its last window, before the client had read that |
+
+## Batch frames
+
+| Test | Change | Why |
+| --- | --- | --- |
+| Those that made an `Append`, or aimed at one or at a `Saved` | They make a frame of one append, and aim at `Appends` and `Acks`. No limit, load or seed has changed | [The frames were replaced](batch-frames.md) |
+| `LateTopicsOfProducersIT`, `ManyTopicsOfProducersIT` | They count rows of acknowledgements, where they counted frames | Rows now share a frame |
