@@ -17,7 +17,7 @@ final class StepTotals {
   /** The total before the first pair. */
   private long earlier;
 
-  /** Steps must come in order. */
+  /** Steps must come in order, each at most once. */
   void mark(long step, long total) {
     while (size > 0 && stepAt(0) <= step - Meter.STEPS) {
       earlier = totalAt(0);
@@ -38,9 +38,9 @@ final class StepTotals {
 
   /** Of one of the last {@link Meter#STEPS} steps. */
   long at(long step) {
-    int low = 0;
-    for (int high = size; low < high; ) {
-      int middle = (low + high) >>> 1;
+    // Each later step has at most one pair, and in a busy lane exactly one, so look there first.
+    int low = size == 0 ? 0 : Math.clamp(size - (stepAt(size - 1) - step), 0, size);
+    for (int high = size, middle = low; low < high; middle = (low + high) >>> 1) {
       if (stepAt(middle) <= step) {
         low = middle + 1;
       } else {
