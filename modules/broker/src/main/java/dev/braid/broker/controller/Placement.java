@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -39,6 +41,7 @@ final class Placement {
   private final Set<Integer> troubled;
 
   private final List<NodeStatus> available;
+  private final Map<String, List<NodeStatus>> availableByZone;
   private final boolean zoned;
   private final boolean founding;
   private final Map<Integer, Integer> replicas = new HashMap<>();
@@ -62,6 +65,10 @@ final class Placement {
     this.troubled = stalled.nodesThatStalledLately();
     this.founding = metadata.logsOfLanes().isEmpty();
     this.available = metadata.nodes().stream().filter(NodeStatus::isAvailable).toList();
+    this.availableByZone =
+        available.stream()
+            .collect(
+                Collectors.groupingBy(it -> it.info().zone(), TreeMap::new, Collectors.toList()));
     this.zoned =
         metadata.nodes().stream()
                 .filter(node -> !isLeaving(node.id()))
@@ -253,30 +260,42 @@ final class Placement {
     int after = others.isEmpty() ? 0 : others.getLast();
     int best = Ids.NO_NODE;
     int bestRank = Integer.MAX_VALUE;
-    for (NodeStatus status : available) {
-      int node = status.id();
-      int count =
-          replicas.getOrDefault(node, 0)
-              + (founding ? logsPerNode - leads.getOrDefault(node, 0) : 0);
-      int rank = 2 * count + (node <= after ? 1 : 0);
-      if (rank < bestRank && allowed.test(node) && fits(node, others)) {
-        best = node;
-        bestRank = rank;
+    List<NodeInfo> beside = infosOf(others);
+    for (var zone : availableByZone.entrySet()) {
+      // While a lost zone still counts, no node fits, and each log would otherwise try them all.
+      for (NodeStatus status :
+          isTaken(zone.getKey(), beside) ? List.<NodeStatus>of() : zone.getValue()) {
+        int node = status.id();
+        int count =
+            replicas.getOrDefault(node, 0)
+                + (founding ? logsPerNode - leads.getOrDefault(node, 0) : 0);
+        int rank = 2 * count + (node <= after ? 1 : 0);
+        if ((rank < bestRank || (rank == bestRank && node < best))
+            && allowed.test(node)
+            && fits(status.info(), beside)) {
+          best = node;
+          bestRank = rank;
+        }
       }
     }
     return best == Ids.NO_NODE ? Optional.empty() : Optional.of(best);
   }
 
   private boolean fits(int node, List<Integer> others) {
-    Optional<NodeInfo> info = metadata.node(node).map(NodeStatus::info);
-    return info.isEmpty()
-        || others.stream()
-            .flatMap(other -> metadata.node(other).stream())
-            .map(NodeStatus::info)
-            .noneMatch(
-                other ->
-                    other.machine().equals(info.get().machine())
-                        || (zoned && other.zone().equals(info.get().zone())));
+    return metadata.node(node).map(it -> fits(it.info(), infosOf(others))).orElse(true);
+  }
+
+  private boolean fits(NodeInfo node, List<NodeInfo> others) {
+    return !isTaken(node.zone(), others)
+        && others.stream().noneMatch(it -> it.machine().equals(node.machine()));
+  }
+
+  private boolean isTaken(String zone, List<NodeInfo> others) {
+    return zoned && others.stream().anyMatch(it -> it.zone().equals(zone));
+  }
+
+  private List<NodeInfo> infosOf(List<Integer> nodes) {
+    return nodes.stream().flatMap(it -> metadata.node(it).stream()).map(NodeStatus::info).toList();
   }
 
   private boolean mayFill(LogInfo log, int node) {
