@@ -62,6 +62,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Workers sample the nodes](worker-sampling.md), and what pages, progress and leases cost in packets
 - [What a message costs a worker](delivery-cost.md), for each style of handler
 - [One scan for all slices](backlogs.md) of a backlog
+- [A cheaper controller](cheaper-controller.md): lanes as runs, and changes down a tree of nodes
 - [What grows with the cluster](scale.md), and [with lineage, groups and producers](age.md)
 - [An idle node, and its start](idleness.md)
 - [Cold nodes](cold-nodes.md): after an outage, and at a hand-back

@@ -11,8 +11,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "scale",
     description =
-        "Measures what grows with the size of the cluster. 1000 needs over 9 GB, unless it has"
-            + " fewer workers.",
+        "Measures what grows with the size of the cluster. 1000 needs a heap of 10 GB.",
     mixinStandardHelpOptions = true)
 public final class ScaleCommand implements Runnable {
   private static final double NOTABLE_POWER = 1.3;
