@@ -62,6 +62,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Workers sample the nodes](worker-sampling.md), and what pages, progress and leases cost in packets
 - [What a message costs a worker](delivery-cost.md), for each style of handler
 - [One scan for all slices](backlogs.md) of a backlog
+- [News of a split](split-news.md): every node tells some producers, so that the parent refuses few
 - [A cheaper controller](cheaper-controller.md): lanes as runs, and changes down a tree of nodes
 - [What grows with the cluster](scale.md), and [with lineage, groups and producers](age.md)
 - [An idle node, and its start](idleness.md)

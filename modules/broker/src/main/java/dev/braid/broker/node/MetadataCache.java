@@ -1,6 +1,7 @@
 package dev.braid.broker.node;
 
 import dev.braid.broker.RolledBackException;
+import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.Fork;
@@ -52,6 +53,7 @@ public final class MetadataCache {
   private final Folder folder;
   private final CatalogGate gate;
   private final Offers offers;
+  final SplitNews splits;
   private Replicas replicas;
   private LogLoads loads = LogLoads.UNKNOWN;
   private int controller = Ids.NO_NODE;
@@ -79,6 +81,7 @@ public final class MetadataCache {
     this.folder = node.disk().open(SavedMetadata.FOLDER);
     this.gate = new CatalogGate(metadata);
     this.offers = new Offers(node, this::isAnswered);
+    this.splits = new SplitNews(node);
     this.startedAt = node.nanos();
   }
 
@@ -432,7 +435,7 @@ public final class MetadataCache {
         .filter(image -> image.view().version() > before)
         .ifPresent(_ -> update.replace(metadata));
     if (update.since() <= before) {
-      update.changes().stream().skip(before - update.since()).forEach(metadata::apply);
+      update.changes().stream().skip(before - update.since()).forEach(this::apply);
     }
     if (metadata.version() != before) {
       fence.keepClusterId(metadata.clusterId());
@@ -443,6 +446,11 @@ public final class MetadataCache {
         replicas.onApplied(update.changes());
       }
     }
+  }
+
+  private void apply(Change change) {
+    metadata.apply(change);
+    splits.onApplied(change);
   }
 
   private void onAdmissions(long since) {

@@ -10,8 +10,7 @@ import picocli.CommandLine.Parameters;
 /** Prints a {@link Survey} of each size as a column of one table. */
 @Command(
     name = "scale",
-    description =
-        "Measures what grows with the size of the cluster. 1000 needs a heap of 10 GB.",
+    description = "Measures what grows with the size of the cluster. 1000 needs a heap of 10 GB.",
     mixinStandardHelpOptions = true)
 public final class ScaleCommand implements Runnable {
   private static final double NOTABLE_POWER = 1.3;

@@ -1,0 +1,29 @@
+# News of a split
+
+## The problem
+
+On 300 real brokers, lane-mates waited 1.6 s at the split. Each of 20,000 producers had to be refused by the parent's leader, and that filled its loop.
+
+## The decision
+
+Each node hears of the split from the controller. For 2 s it then tells a share of its producers of that topic, along with an answer, so that a producer hears about six times (`SplitNews`).
+A producer with no send waiting for the parent goes straight to the children. One that has a send there must still be refused, since only the parent knows whether it was saved.
+
+## What it gains
+
+`SplitNewsTest`, with `-Dbraid.events=N`: 12 simulated brokers, and 2,000 producers whose sale of 5,000 a second begins at once. Single runs of one seed, without the news and with it.
+
+| Events a second on the parent's node | Refusals | Lane-mates' longest wait, ms | The hot key's |
+| --- | --- | --- | --- |
+| no limit | 1,841; 361 | 6; 7 | 24; 24 |
+| 9,000 | 1,841; 400 | 43; 28 | 53; 35 |
+| 7,000 | 1,841; 447 | 229; 90 | 531; 114 |
+| 6,000 | 2,267; 472 | 757; 197 | 1,571; 273 |
+| 5,000 | 3,489; 718 | 1,483; **1,616** | 3,343; 2,410 |
+| 3,000 | 1,832; 1,263 | 1,890; **1,924** | 1,957; 1,976 |
+
+It does not help lane-mates where the sale alone is more than the node can take. It has not run on real machines, where the news is later, and more producers will have a send at the parent.
+
+## What it costs
+
+Six copies of the children's routes for each producer; no other number was tried. Producers that hear the news are not paced by `Redirects`, but they have no backlog either.
