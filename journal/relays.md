@@ -73,3 +73,15 @@ With both, `cold-start`, `lossy-broker` and `lost-zone` recovered on seed 2, wit
 
 **A stale queue excused silence.** After two slow trips, a relay told producers that a silent node was only behind, however long ago those trips were. So a lossy relay kept its sends.
 The excuse now runs from when the node last spoke (`RelaySilenceTest`).
+
+## TCP's own acknowledgements
+On 300 real brokers, 87d2dddb sent 4.02 packets a message, and the skeleton 3.62. The relays' own were 0.26, against the skeleton's 0.29.
+By subtraction, brokers sent clients 0.25 bare acknowledgements a message, where the skeleton sent 0.06; and clients sent 1.0, against 0.94.
+Once an answer takes over 40 ms, Linux stops delaying that connection's acknowledgements. The skeleton turns `TCP_QUICKACK` off after each write, and now `RawSocket` does too.
+
+| packets a message, on one machine; one run each | without | with |
+| --- | ---: | ---: |
+| 600 producers, at 2.3 sends a second on each connection | 4.51 | 4.25 |
+| the peak of `flash-sale` | 2.08 | 1.88, 1.87 |
+
+It costs a system call for each write, and keeps Netty's channel on the heap. It has not run on many machines.

@@ -1,6 +1,7 @@
 package dev.braid.net;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandle;
@@ -9,13 +10,14 @@ import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannelConfig;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.nio.NioIoEvent;
 import io.netty.channel.nio.NioIoHandle;
 import io.netty.channel.nio.NioIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,8 +50,8 @@ abstract class RawSocket implements IoHandle {
 
   /** The channel belongs to no thread, and is not used again. */
   static RawSocket of(Channel channel) {
-    return channel instanceof UnixChannel unix
-        ? new OnEpoll((Socket) unix.fd())
+    return channel instanceof EpollSocketChannel epoll
+        ? new OnEpoll((Socket) epoll.fd(), epoll.config())
         : new OnNio((SocketChannel) ((AbstractNioChannel) channel).unsafe().ch());
   }
 
@@ -141,8 +143,10 @@ abstract class RawSocket implements IoHandle {
   /** Edge-triggered, so its interest never changes. */
   private static final class OnEpoll extends RawSocket implements EpollIoHandle {
     private final Socket socket;
+    private final EpollSocketChannelConfig options;
 
-    OnEpoll(Socket socket) {
+    OnEpoll(Socket socket, EpollSocketChannelConfig options) {
+      this.options = options;
       this.socket = socket;
     }
 
@@ -181,6 +185,13 @@ abstract class RawSocket implements IoHandle {
     @Override
     void send(ByteBuffer from) throws IOException {
       from.position(from.position() + socket.send(from, from.position(), from.limit()));
+      // After one answer that took 40 ms, Linux would acknowledge the next request in a packet of
+      // its own. See journal/relays.md.
+      try {
+        options.setTcpQuickAck(false);
+      } catch (ChannelException e) {
+        throw new IOException(e);
+      }
     }
 
     @Override
