@@ -40,6 +40,8 @@ The parts were profiled on a busy machine, where times varied by half, so these 
 | | admission | 13% | 10% |
 | 2,000 producers, one append a frame, 100,000 a second | finding rows, without and with prefetching, as a multiple of admission | 2.1 | 1.3 |
 
+With real workers at 70,000 a second, searching the meters' past totals took 7% of the loop. `StepTotals` now looks first where a busy lane has them. That was not profiled again.
+
 ## What went wrong
 
 **One frame of acknowledgements made a full leader lose its log.** `SealedBacklogTest` had elections in 15 seeds of 20, and none before.
@@ -51,6 +53,7 @@ Halving a narrowed window when it moves to another lane gave none of 10, and was
 
 ## What is left
 
-- In overload, an append that follows a refused one is still written to three disks, and only then refused as out of order. We suspect that this keeps `bulk` from recovering once it is behind, but have not measured it.
+- In overload, an append that follows a refused one is still written to three disks, and only then refused as out of order. We suspect that this keeps `bulk` from recovering once it is behind, but have not measured it. [A patch](trials/refuse-after-a-gap/refuse-after-a-gap.patch) refuses such an append at once. It has no test, and has not been timed.
+- The ceiling of `bulk` has not been searched for, and `steady` has not been timed.
 - Each replica hashes a record's keys, and takes its CRC-32 for the digest. Only a new form of entry could leave that to the leader.
 - An entry is copied once for each follower when it is encoded, and once more when it is decoded.
