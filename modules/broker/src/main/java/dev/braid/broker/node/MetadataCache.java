@@ -375,7 +375,9 @@ public final class MetadataCache {
   }
 
   void onUpdate(int from, PeerMessage.Update update) {
-    if (update.clusterId() != fence.clusterId() || (awaitsOwnReplica() && from != controller())) {
+    // A replica that has missed its term's beginning hears no leader until this copy has it.
+    boolean ofALeader = from == controller() || from == update.controller();
+    if (update.clusterId() != fence.clusterId() || (awaitsOwnReplica() && !ofALeader)) {
       return;
     } else if (update.forksFrom(metadata)) {
       onForkedUpdate(from, update);
