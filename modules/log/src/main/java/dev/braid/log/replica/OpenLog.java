@@ -318,9 +318,9 @@ final class OpenLog implements Raft.Owner {
     raft.propose(Entry.Kind.DATA, body);
   }
 
-  /** Who leads, or is about to. */
+  /** Who leads, or is about to. A term that is on no disk could outrank the next leader's. */
   Optional<ReplicaId> leader() {
-    return raft == null ? Optional.empty() : raft.leader().or(raft::votedFor);
+    return raft == null ? Optional.empty() : raft.leader().or(() -> tail.isTermDurable() ? raft.votedFor() : Optional.empty());
   }
 
   private List<ReplicaId> inSync() {

@@ -47,6 +47,7 @@ public final class Tail {
   private int term;
   private final long checkpointSecret;
   private long writes;
+  private long termWrite;
   private long writesAsked;
   private long writesSynced;
   private long durableIndex;
@@ -117,8 +118,12 @@ public final class Tail {
     if (value > term) {
       term = value;
       SmallFile.replace(folder, Recovery.TERM_FILE, SmallFile.encode(Recovery.TERM, value));
-      writes++;
+      termWrite = ++writes;
     }
+  }
+
+  public boolean isTermDurable() {
+    return writesSynced >= termWrite;
   }
 
   /** Writes a new entry, as leader. */

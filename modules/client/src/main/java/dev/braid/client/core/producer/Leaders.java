@@ -12,6 +12,9 @@ final class Leaders {
 
   private static final long DELAY_FRESH_NANOS = 250 * Clock.MILLISECOND;
 
+  /** Over ten seconds' worth. A log's terms go back if the disks that had them are lost. */
+  private static final int QUESTIONS_TO_DOUBT_A_TERM = 32;
+
   private static final class Guess {
     Routes.ToLog route;
     int node;
@@ -121,7 +124,10 @@ final class Leaders {
       return 0;
     }
     guess.questionedAt = now;
-    return ++guess.questions;
+    if (++guess.questions % QUESTIONS_TO_DOUBT_A_TERM == 0) {
+      guess.term = 0;
+    }
+    return guess.questions;
   }
 
   /** The log has answered, which ends its run of questions. */

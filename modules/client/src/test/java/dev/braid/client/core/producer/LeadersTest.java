@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Routes;
+import dev.braid.protocol.port.Clock;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,19 @@ class LeadersTest {
   void anEarlierLeaderIsIgnored() {
     leaders.learn(route(2, 1));
     leaders.learn(route(1, 3));
+
+    assertThat(leaders.of(LOG)).isEqualTo(1);
+  }
+
+  @Test
+  void aLeaderThatStaysSilentGivesWayToOneOfALowerTerm() {
+    leaders.learn(route(7, 3));
+    for (long now = 0; now < 20 * Clock.SECOND; now += Leaders.ASK_NANOS) {
+      if (leaders.question(LOG, now) > 0) {
+        leaders.learn(route(2, 1));
+      }
+      assertThat(now > 10 * Clock.SECOND || leaders.of(LOG) == 3).isTrue();
+    }
 
     assertThat(leaders.of(LOG)).isEqualTo(1);
   }
