@@ -4,13 +4,13 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Reply;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
-import dev.braid.sim.world.World;
-import dev.braid.protocol.wire.Reply;
 import dev.braid.sim.cluster.Trap;
+import dev.braid.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -320,7 +320,9 @@ final class OpenLog implements Raft.Owner {
 
   /** Who leads, or is about to. A term that is on no disk could outrank the next leader's. */
   Optional<ReplicaId> leader() {
-    return raft == null ? Optional.empty() : raft.leader().or(() -> tail.isTermDurable() ? raft.votedFor() : Optional.empty());
+    return raft == null
+        ? Optional.empty()
+        : raft.leader().or(() -> tail.isTermDurable() ? raft.votedFor() : Optional.empty());
   }
 
   private List<ReplicaId> inSync() {

@@ -48,6 +48,7 @@ public final class KnownStops {
     if (logs.contains(Ids.CONTROLLER_LOG)) {
       // A log that has never had an election waits for the controller to found it afresh.
       logs.removeIf(log -> log != Ids.CONTROLLER_LOG && !hasHadAnElection(log));
+      logs.removeIf(log -> log != Ids.CONTROLLER_LOG && lacksAnUninformedFounder(log));
     }
     return logs.stream()
             .allMatch(
@@ -77,6 +78,16 @@ public final class KnownStops {
     return running().stream()
         .flatMap(node -> node.broker().report().replicas().stream())
         .anyMatch(it -> it.log() == log && it.term() > 0);
+  }
+
+  /** No directory has kept the log, so only the controller can tell a founder to create it. */
+  private boolean lacksAnUninformedFounder(int log) {
+    long replicas =
+        running().stream()
+            .flatMap(node -> node.broker().report().replicas().stream())
+            .filter(it -> it.log() == log)
+            .count();
+    return replicas < 3 && running().stream().allMatch(it -> it.broker().view().log(log).isEmpty());
   }
 
   private List<SimNode> running() {

@@ -2,6 +2,7 @@ package dev.braid.sim.system;
 
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -10,6 +11,7 @@ import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimNetwork;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
  * Which logs the faults have left with a majority: replicas that run, on sound disks, and that
@@ -46,7 +48,29 @@ final class Majorities {
     return !client.isPaused()
         && hasOneFor(client, log.id(), log.voters())
         && hasOneFor(client, log.id(), log.wanted())
-        && hasOneFor(client, log.id(), log.replicas());
+        && hasOneFor(client, log.id(), log.replicas())
+        && calledOff(log).allMatch(four -> hasOneFor(client, log.id(), four));
+  }
+
+  /**
+   * No directory lists four voters, so a newcomer that was promoted vanishes from it if the
+   * controller chooses again. One counts only while it is left out, and its log has no leader.
+   */
+  private Stream<List<ReplicaId>> calledOff(LogInfo log) {
+    if (log.isSettled() || cluster.nodes().stream().anyMatch(it -> it.leads(log.id()))) {
+      return Stream.empty();
+    }
+    List<SimNode> listed = nodesOf(log.replicas());
+    return cluster.nodes().stream()
+        .filter(it -> it.isRunning() && !listed.contains(it) && isWaiting(it, log.id()))
+        .filter(it -> leftOut.test(it, log.id()))
+        .map(it -> new ReplicaId(it.id(), 0))
+        .map(it -> Stream.concat(log.voters().stream(), Stream.of(it)).toList());
+  }
+
+  private static boolean isWaiting(SimNode node, int log) {
+    return node.broker().report().replicas().stream()
+        .anyMatch(it -> it.log() == log && it.role() == Role.WAITING);
   }
 
   private boolean hasOneFor(Machine client, int log, List<ReplicaId> replicas) {
