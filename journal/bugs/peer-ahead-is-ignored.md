@@ -1,6 +1,6 @@
 # peer-ahead-is-ignored
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: running `SlowNetworkTest` with `-Dbraid.seed=5`, in the fourth session
 
@@ -9,6 +9,7 @@
 The controller's leader lost packets, and gave way. A log that it had not led then saved nothing for 87 ms. That is 1 seed of the first 24.
 When the controller's leader had a slow disk instead, another log waited 413 ms. With the rule below taken out, that run passed.
 At 3755f9d6 the loss case of `SlowNetworkTest.itsLeaderGivesWay…` fails on seed 2 of 1 to 5, with a wait of 83 ms. It too passes without that rule.
+At 55bec94b its case of delay and loss failed on seed 1 of 1 to 16, with 412 ms. The peer that was ahead was not the controller.
 
 ## Cause
 
@@ -19,13 +20,14 @@ At 3755f9d6 the loss case of `SlowNetworkTest.itsLeaderGivesWay…` fails on see
 
 ## Fix
 
-None was tried. The rule guards against a loss, so it must stay. A node could instead ask for the directory as soon as a peer is ahead, and keep that peer's messages until it knows.
+The rule guards against a loss, so it stays. A node now sends such a peer a heartbeat, which any node answers with its news. Meanwhile `Session` keeps about 1 MB of the peer's messages to the logs. Once the peer is no longer ahead, `Fence` judges them as if the network had delayed them.
+
+A node that has heard no controller since it started does neither: it may be a restored copy, and the peer one that the restore missed. And while its own controller answers, it ignores an answer of another history.
 
 ## Cost
 
-None yet.
+The entry waits for one round trip.
 
 ## Test
 
-`AheadPeerTest`, which was that run on dcdac2de. Its mark accepts a pass, since any change to a core moves it. `SlowNetworkTest.relayingThroughItStallsNobody` stays strict.
-So does `NodesTest.aFailedLeaderGivesWay…`. Its case of a controller's slow disk failed on 1 of 60 seeds, with a wait of 181 ms, so a change to a core may bring this bug to it.
+`AheadPeerTest`: the run of dcdac2de, and a case that brings the race about. `SlowNetworkTest` and `NodesTest.aFailedLeaderGivesWay…` are unchanged.

@@ -157,6 +157,10 @@ public final class Fence {
     controllerAnswers = answers;
   }
 
+  public boolean controllerAnswers() {
+    return controllerAnswers;
+  }
+
   /** While it is, a stranger may be the only source of the metadata. */
   public void setControllerLost(boolean lost) {
     controllerLost = lost;
@@ -218,6 +222,14 @@ public final class Fence {
     return sender.clusterId() == clusterId()
         && sender.point().version() <= metadata.version()
         && metadata.lacks(sender.point());
+  }
+
+  /** Whether an admitted disk has a term that this node lacks, and may yet hear of. */
+  public boolean isAhead(PeerMessage.Introduce sender) {
+    return sender.point().version() > metadata.version()
+        && sender.clusterId() == clusterId()
+        && metadata.lacks(sender.point())
+        && !isStranger(sender);
   }
 
   /** It holds nothing, so no backup need have had it. */

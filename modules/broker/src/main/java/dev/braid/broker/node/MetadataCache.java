@@ -281,19 +281,7 @@ public final class MetadataCache {
   private void beat() {
     beatQueued = false;
     beatAt = node.nanos() + node.loop().untilNext(BEAT_NANOS);
-    PeerMessage heartbeat =
-        new PeerMessage.Heartbeat(
-            node.settings().self(),
-            fence.incarnation(),
-            metadata.point(),
-            gate.savedVersion(),
-            isAnswered(),
-            Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
-            replicas.stalled(),
-            replicas.led(),
-            replicas.leaders().map(Leader::load).toList(),
-            replicas.adopted(),
-            replicas.controller().map(Controller::epochsToReport).orElse(List.of()));
+    PeerMessage heartbeat = heartbeat();
     Set<Integer> targets = new TreeSet<>(List.of(controller()));
     gate.senders().forEach(targets::add);
     if (!isAnswered()) {
@@ -314,6 +302,33 @@ public final class MetadataCache {
       turn++;
     }
     targets.forEach(target -> node.peers().send(target, heartbeat));
+  }
+
+  private PeerMessage heartbeat() {
+    return new PeerMessage.Heartbeat(
+            node.settings().self(),
+            fence.incarnation(),
+            metadata.point(),
+            gate.savedVersion(),
+            isAnswered(),
+            Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
+            replicas.stalled(),
+            replicas.led(),
+            replicas.leaders().map(Leader::load).toList(),
+            replicas.adopted(),
+            replicas.controller().map(Controller::epochsToReport).orElse(List.of()));
+  }
+
+  /**
+   * Says whether it has asked. A node that has yet to hear a controller does not: it may be a
+   * restored copy, and the peer one that the restore missed.
+   */
+  boolean askForNews(int peer) {
+    if (answeredAt != 0) {
+      node.marks().hit("node.peer_ahead");
+      node.peers().send(peer, heartbeat());
+    }
+    return answeredAt != 0;
   }
 
   boolean isAnswered() {

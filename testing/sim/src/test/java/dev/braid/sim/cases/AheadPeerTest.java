@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.port.Clock;
+import dev.braid.sim.world.SimNetwork;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -16,10 +19,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The controller's leader loses packets, and gives way. Logs that it did not lead carry on. */
+/** The controller's leader changes. Logs that it did not lead carry on. */
 class AheadPeerTest {
   @Test
-  @KnownBug(value = "peer-ahead-is-ignored", sometimes = true)
   void aNewControllersOtherLogsAreNotHeldUp() {
     Shop shop = new Shop(5, 4, 12, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT);
     shop.ledger(4, 20_000);
@@ -41,5 +43,34 @@ class AheadPeerTest {
     shop.close();
 
     others.forEach(it -> assertThat(it.acknowledgements().longest()).isLessThan(Shop.QUIET_MILLIS));
+  }
+
+  @Test
+  void aFollowerTakesEntriesFromALeaderThatHeardOfTheNewControllerFirst() {
+    Shop shop = Shop.byHand(4, 4);
+    SimNode behind = shop.cluster.nodes().getLast();
+    shop.run(3);
+    shop.cluster.aim().atPeerFrame(it -> it.to() == behind.machine() && isNewsFromTheController(shop, it))
+        .always().hold(500 * Clock.MILLISECOND);
+    shop.cluster.leaderOf(Ids.CONTROLLER_LOG).machine().kill();
+    shop.run(0.2);
+    // Without node 1, log 3 needs nodes 3 and 4, and log 4 needs nodes 4 and 2.
+    boolean secondLeads = shop.cluster.leaderOf(Ids.CONTROLLER_LOG).id() == 2;
+    SimNode ahead = shop.cluster.nodes().get(secondLeads ? 2 : 1);
+    LaneInfo lane = shop.startingLanes.stream().filter(it -> it.log() == (secondLeads ? 3 : 4)).findAny().orElseThrow();
+    shop.world.network().reset(ahead.machine(), behind.machine());
+    shop.run(0.005);
+
+    Traffic traffic = shop.merchants(Shop.keysIn(lane.range(), 10)).at(500);
+    shop.run(0.2);
+    shop.close();
+
+    assertThat(traffic.acknowledgements().longest()).isLessThan(Shop.QUIET_MILLIS);
+    assertThat(shop.marks("node.peer_ahead")).isPositive();
+  }
+
+  private static boolean isNewsFromTheController(Shop shop, SimNetwork.Frame frame) {
+    return frame.bytes()[0] == PeerMessage.Update.class.getAnnotation(Tag.class).value()
+        && shop.cluster.nodes().stream().anyMatch(it -> it.machine() == frame.from() && it.leads(Ids.CONTROLLER_LOG));
   }
 }
