@@ -915,6 +915,33 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | --- | --- | --- |
 | `WriteProbes` | It reads the directory before the faults begin. Its limit and its excuses are the same | In seed 931689 at 6c6729fb, all three volumes were unmounted before the first write. The judge then knew of no log, so it found none without a majority, and timed a write to a cluster with no disks |
 
+## Tests that failed on the new data path
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `HeldAnswersTest`, `HeldMapsIT`, `DearRequestsIT.mapsWithin…` | The topic gets its lanes by splits. The calls and limits are the same | Starting lanes now take a few bytes of a map. The first test saw that no answer was large; the other two had silently lost their load |
+| `OverlapTest.twoHoldNone…` | If a sync from a slow disk's fault is still under way 4 s after the faults end, a write has until 1 s after that sync. Otherwise it has the same 5 s | On seed 8 one sync took 5.7 s, and the log's other follower was wiped. No majority could write. Seeds 13 to 100 passed as they were, at d196642b and a53bde8e |
+| `LostNewsTest.aNodeThatKnowsOfALostTopicIsRefused…` | It is now `aLostTopicComesBackBeside…`: both topics must work, and every message be stored once. The checker lets one lane's ID have two meanings | It required that a topic's ID be given again, which [it no longer is](lost-lineage.md). The lane's ID was given again before too, but the two lanes looked alike |
+| `CommandLineIT.theArchiveHolds…` | It allows the Kafka port's two jars, and no other of Kafka's | They are part of the product |
+| `AheadPeerTest` | **Stricter:** its mark is gone | `SlowNetworkTest` met [its bug](bugs/peer-ahead-is-ignored.md), which is now fixed |
+
+## A reading of the new data path's changes
+
+The reader wrote none of them, and read each diff of an existing test from 7a3e3a6b to a53bde8e.
+
+| Change | Verdict |
+| --- | --- |
+| `SpreadTest` | **Weaker, and mended.** The brokers' counters must again account for half of the messages, now by the histogram of saves |
+| `HeldMapsIT`, `DearRequestsIT` | **Weaker with no change,** and mended above |
+| Frames of one append; `Acks` for `Saved`; `Wire.answersIn`; `LaneConnection` | As strict. Rows are counted, and not frames |
+| `Machine.limitCpu`, `Trap.count` | As strict for appends from clients. A batch from a relay is one event at its leader |
+| `Aim.betweenAppends` in `OrderTest` and `StuckTest` | As strict: the faults strike at the same appends |
+| `BufferedNamedProducerTest`, `ProducerOutageTest`, `FailedSendsOrderTest` | The same assertions. The first now lets a timer run, and its new case covers the sends that it no longer does |
+| `LostChangeTest`, `log-reopens-without-a-node.sh` | Stricter. They required the stop that was the bug, and now require the seal or the messages |
+| `FencedIntoAStrangerTest`, `NewerThanTheBackupTest`, `StartByAgeTest`, `ScaleTest`, `membership.pml` | Stricter |
+| `PrincipalQueuesTest`, `FramingFuzzTest`, `NetworkTest`, the two scripts' subnet | The same loads and assertions |
+| `sim crowd` | **Changed with no row.** A machine's producers share relays, as in the product. `--unshared` gives the old choice. The other traffic and the limits are the same |
+
 ## The flat producer
 
 | Test | Change | Why |
@@ -942,7 +969,7 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | --- | --- | --- |
 | `LostChangeTest.soDoPlacements`, `andTheirOtherLogsGoOn`; `NewerThanTheBackupTest.nodesWhoseAdmissions…` | **Stricter:** their marks are gone | [Their bugs are fixed](lost-lineage.md) |
 | `LostChangeTest.aSealThatItsOwnLogHasLostStopsOnly…` | It is now `aLogCommitsAgainASealThatItHasLostToo`, and requires the seal | It required the refusal that was the bug |
-| `LostChangeTest.aLogThatReopensWithItsEarlierMembersDoesNotGoUnnoticed`, `log-reopens-without-a-node.sh` | They require that the node runs on and that health names the export, where they required that it stops and names it. The test also restarts the cluster. The script still requires every message once | The same |
+| `LostChangeTest.aLogThatReopensWithItsEarlierMembersDoesNotGoUnnoticed`, `log-reopens-without-a-node.sh` | They require that the node runs on and that health names the export, where they required that it stops and names it. The test also restarts the cluster. The script still requires every message once, now from a group and from one export of all folders, which it had required to fail | The same |
 
 ## The loop works its own sockets
 
@@ -950,7 +977,6 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | --- | --- | --- |
 | `PrincipalQueuesTest`, `FramingFuzzTest` | They call the new signatures, with the same loads and assertions | [A queue holds sockets](loop-sockets.md), and `FrameReader` is no longer a channel's handler |
 | `NetworkTest.orderHoldsWhileConnectionsMoveToTheLoop` | It is now `…AreExpedited`, with the same body | No socket moves |
-| `LostChangeTest.aLogThatReopensWithItsEarlierMembersDoesNotGoUnnoticed`, `log-reopens-without-a-node.sh` | They require that the node runs on and that health names the export, where they required that it stops and names it. The test also restarts the cluster. The script still requires every message once, now from a group and from one export of all folders, which it had required to fail | The same |
 
 ## The Kafka port
 

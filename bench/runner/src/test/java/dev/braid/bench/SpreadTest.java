@@ -106,6 +106,13 @@ class SpreadTest {
     assertThat(report.get("delivered").longValue()).isGreaterThan(8_000).isEqualTo(sent);
     assertThat(report.get("frames").get("from_client.Appends").longValue())
         .isGreaterThan(sent / 20);
+    // Messages share frames, but each one that is saved is in this histogram.
+    assertThat(
+            report.get("broker_events").properties().stream()
+                .filter(it -> it.getKey().matches("intake\\.save\\.\\d+"))
+                .mapToLong(it -> it.getValue().longValue())
+                .sum())
+        .isGreaterThan(sent / 2);
     assertThat(starts()).as(this::output).containsExactlyInAnyOrder(1L, 1L, 2L);
     assertThat(output())
         .containsPattern("safe +yes")

@@ -128,12 +128,23 @@ class LostNewsTest {
 
   /** An operator has said, falsely, that it is gone for good. */
   @Test
-  void aNodeThatKnowsOfALostTopicIsRefusedOnceAnotherHasItsId() {
+  void aLostTopicComesBackBesideOneThatHasItsLanesId() {
     loseATopic();
     cluster.admin().call(new Operation.DrainNode(newer.id(), true), Result.Done.class);
     cluster.admin().createTopic("other", 1, TopicSettings.DEFAULT);
+    LaneInfo other = cluster.admin().openLanes("other").getFirst();
+    cluster.lineage().allowReuseOf(other.id());
+    sends.add(cluster.producer("other").send("before", ""));
+    cluster.await("it is saved", sends.getLast()::isSaved);
 
-    assertThatItIsRefused();
+    newer.start();
+    world.runFor(10 * SECOND);
+    assertThat(cluster.admin().openLanes("lost"))
+        .singleElement()
+        .matches(it -> it.topic() != other.topic() && it.id() != other.id());
+    List.of("lost", "other").forEach(it -> sends.add(cluster.producer(it).send("after", "")));
+    cluster.await("all are saved", () -> sends.stream().allMatch(Sent::isSaved));
+    assertThat(cluster.readAll()).containsAll(sends).doesNotHaveDuplicates();
   }
 
   @Test

@@ -198,7 +198,9 @@ class CommandLineIT {
   void theArchiveHoldsTheProductAndNoMore() throws Exception {
     // A node rehearses a split in the simulated world, so that one jar is part of the product.
     assertThat(braid.folder.resolve("lib"))
-        .isDirectoryNotContaining("regex:.*/[^/]*(bench|kafka|braid-sim(?!-world))[^/]*");
+        .isDirectoryNotContaining("regex:.*/[^/]*(bench|braid-sim(?!-world))[^/]*")
+        // The Kafka port needs the clients' message classes, but not the benchmark's broker.
+        .isDirectoryNotContaining("regex:.*/(?!(braid-kafka|kafka-clients)-\\d)[^/]*kafka[^/]*");
     assertThat(braid.folder.resolve("braid.service")).content().contains("braid server");
     assertThat(braid.text("--version")).matches("braid \\d.*\n");
     assertThat(braid.text("completion")).contains("complete -F", "--retention");

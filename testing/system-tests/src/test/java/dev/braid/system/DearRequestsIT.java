@@ -93,9 +93,10 @@ class DearRequestsIT {
   /** 4,000 a second on each node, where security.md allows 5,000. */
   @Test
   void mapsWithinTheAllowanceDelayNoOtherTopic() {
-    start("allow mallory observe clicks");
+    start("allow mallory observe views");
+    Tenants.createWithALargeMap(cluster, "views", LANES);
     assertBriefBeside(
-        new Flood(1, 400, 100, true), _ -> new Request.Call(1, new Operation.FetchMap("clicks")));
+        new Flood(1, 400, 100, true), _ -> new Request.Call(1, new Operation.FetchMap("views")));
   }
 
   @Test

@@ -55,7 +55,7 @@ class HeldMapsIT {
 
   private void run(int lanes, String topic) throws IOException {
     Authority authority = cluster.startSecure(3, Map.of());
-    cluster.admin.createTopic("clicks", lanes, TopicSettings.DEFAULT);
+    Tenants.createWithALargeMap(cluster, "clicks", lanes);
     cluster.admin.createTopic("views", 1, TopicSettings.DEFAULT);
     cluster.admin.createTopic("payments", 6, TopicSettings.DEFAULT);
     SSLContext mallory = Tricks.context(authority.client("mallory"));

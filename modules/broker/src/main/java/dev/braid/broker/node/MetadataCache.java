@@ -306,17 +306,17 @@ public final class MetadataCache {
 
   private PeerMessage heartbeat() {
     return new PeerMessage.Heartbeat(
-            node.settings().self(),
-            fence.incarnation(),
-            metadata.point(),
-            gate.savedVersion(),
-            isAnswered(),
-            Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
-            replicas.stalled(),
-            replicas.led(),
-            replicas.leaders().map(Leader::load).toList(),
-            replicas.adopted(),
-            replicas.controller().map(Controller::epochsToReport).orElse(List.of()));
+        node.settings().self(),
+        fence.incarnation(),
+        metadata.point(),
+        gate.savedVersion(),
+        isAnswered(),
+        Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
+        replicas.stalled(),
+        replicas.led(),
+        replicas.leaders().map(Leader::load).toList(),
+        replicas.adopted(),
+        replicas.controller().map(Controller::epochsToReport).orElse(List.of()));
   }
 
   /**

@@ -21,12 +21,18 @@ public final class Lineage {
   private final Map<Long, Sighting> sightings = new HashMap<>();
   private final Map<Long, LaneInfo> lanes = new HashMap<>();
   private final Map<Long, Seal> sealOf = new HashMap<>();
+  private final List<Long> reusable = new ArrayList<>();
   private final List<Seal> seals = new ArrayList<>();
   private final List<Consumer<NodeReport.OfLane>> watchers = new ArrayList<>();
 
   /** Shows the watcher each lane as its leader reports it. */
   public void watch(Consumer<NodeReport.OfLane> watcher) {
     watchers.add(watcher);
+  }
+
+  /** For a lane that was lost with two disks, so that its ID may be given to another. */
+  public void allowReuseOf(long lane) {
+    reusable.add(lane);
   }
 
   public void onView(ClusterView view) {
@@ -62,7 +68,9 @@ public final class Lineage {
 
   private void onLane(LaneInfo lane) {
     LaneInfo known = lanes.putIfAbsent(lane.id(), lane);
-    Promise.OWNED.require(known == null || known.equals(lane), () -> lane + " was " + known);
+    Promise.OWNED.require(
+        known == null || known.equals(lane) || reusable.contains(lane.id()),
+        () -> lane + " was " + known);
   }
 
   private void onSeal(Seal seal) {

@@ -3,17 +3,17 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.client.ProducerOptions;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.protocol.codec.Tag;
-import dev.braid.protocol.port.Clock;
-import dev.braid.sim.world.SimNetwork;
+import dev.braid.client.ProducerOptions;
 import dev.braid.log.LogSettings;
+import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Clock;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.SimNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,14 +50,21 @@ class AheadPeerTest {
     Shop shop = Shop.byHand(4, 4);
     SimNode behind = shop.cluster.nodes().getLast();
     shop.run(3);
-    shop.cluster.aim().atPeerFrame(it -> it.to() == behind.machine() && isNewsFromTheController(shop, it))
-        .always().hold(500 * Clock.MILLISECOND);
+    shop.cluster
+        .aim()
+        .atPeerFrame(it -> it.to() == behind.machine() && isNewsFromTheController(shop, it))
+        .always()
+        .hold(500 * Clock.MILLISECOND);
     shop.cluster.leaderOf(Ids.CONTROLLER_LOG).machine().kill();
     shop.run(0.2);
     // Without node 1, log 3 needs nodes 3 and 4, and log 4 needs nodes 4 and 2.
     boolean secondLeads = shop.cluster.leaderOf(Ids.CONTROLLER_LOG).id() == 2;
     SimNode ahead = shop.cluster.nodes().get(secondLeads ? 2 : 1);
-    LaneInfo lane = shop.startingLanes.stream().filter(it -> it.log() == (secondLeads ? 3 : 4)).findAny().orElseThrow();
+    LaneInfo lane =
+        shop.startingLanes.stream()
+            .filter(it -> it.log() == (secondLeads ? 3 : 4))
+            .findAny()
+            .orElseThrow();
     shop.world.network().reset(ahead.machine(), behind.machine());
     shop.run(0.005);
 
@@ -71,6 +78,7 @@ class AheadPeerTest {
 
   private static boolean isNewsFromTheController(Shop shop, SimNetwork.Frame frame) {
     return frame.bytes()[0] == PeerMessage.Update.class.getAnnotation(Tag.class).value()
-        && shop.cluster.nodes().stream().anyMatch(it -> it.machine() == frame.from() && it.leads(Ids.CONTROLLER_LOG));
+        && shop.cluster.nodes().stream()
+            .anyMatch(it -> it.machine() == frame.from() && it.leads(Ids.CONTROLLER_LOG));
   }
 }

@@ -23,7 +23,9 @@ class HeldAnswersTest {
   @ParameterizedTest
   @MethodSource("dearCalls")
   void aBurstQueuesLittleMoreThanAConnectionTakes(Operation operation) {
-    Shop shop = Shop.byHand(3, 2_000);
+    Shop shop = Shop.byHand(3, 63);
+    // A map is large only if its lanes have been split.
+    shop.startingLanes.forEach(lane -> shop.admin.split(lane.id(), 32));
     shop.world.network().writableBytes(100_000);
     RawClient.enforce(shop.cluster, "allow admin administer *", "allow mallory observe orders");
     RawClient mallory =

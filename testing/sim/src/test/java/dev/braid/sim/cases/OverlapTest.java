@@ -86,6 +86,7 @@ class OverlapTest {
     final List<Traffic> traffic;
     final StringBuilder story = new StringBuilder();
     long calmAt;
+    long slowSyncsEndedAt;
 
     Round(long seed) {
       int size = 3 + (int) (seed % 4);
@@ -146,6 +147,7 @@ class OverlapTest {
       shop.world.network().mend(machine);
       machine.resume();
       machine.disk().syncTime(400_000);
+      followSlowSyncs(machine.disk());
       machine.disk().leaveFree(SimDisk.PLENTY);
       if (!node.isRunning()) {
         machine.kill();
@@ -153,11 +155,20 @@ class OverlapTest {
       }
     }
 
+    private void followSlowSyncs(SimDisk disk) {
+      if (disk.isInASlowerSync()) {
+        slowSyncsEndedAt = shop.world.now();
+        shop.world.after(10 * MILLISECOND, () -> followSlowSyncs(disk));
+      }
+    }
+
     void assertBriefSince(long nanos) {
       shop.world.runFor(calmAt - shop.world.now() + 6 * SECOND);
       shop.close();
+      // Two faults may leave a log waiting for a slow disk's last sync. It has a second after that.
+      long since = nanos == 0 ? 0 : Math.max(nanos, slowSyncsEndedAt - 4 * SECOND);
       for (Traffic each : traffic) {
-        assertThat(each.acknowledgements().beyond(nanos).longest())
+        assertThat(each.acknowledgements().beyond(since).longest())
             .as(story.toString())
             .isLessThan(BRIEF_MILLIS);
       }
