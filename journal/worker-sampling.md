@@ -58,7 +58,7 @@ On 24 real nodes that shared three cores, 60 workers went through a split and a 
 
 - One node can share a backlog among only the workers that it has: 32, or sixteen times its share. Before, it could use 256.
 - When nearly all of a group dies at once, the survivors widen their samples only after the dead have been silent for 1.5 s.
-- A worker that is cut off from a *new* replica that leads, and not from the others, needs 0.7 s to learn of it and 1 s to tunnel. It may be taken for failed.
+- A worker that is cut off from a *new* replica that leads, and not from the others, needs up to 0.7 s to learn of it and 1 s to tunnel. That leaves under half a second for two handshakes, so on a starved machine it may be [taken for failed](bugs/late-tunnel-to-a-new-leader.md).
 
 ## Pages, progress and leases: three trials that lost
 

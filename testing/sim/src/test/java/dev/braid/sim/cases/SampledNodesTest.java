@@ -83,6 +83,24 @@ class SampledNodesTest {
     assertThat(traffic.deliveriesTo(ledger).longest()).isLessThan(6_000);
   }
 
+  /** The last advice of those nodes was to keep its sample small. */
+  @Test
+  void theLastWorkerFindsEveryLaneThoughMostOfItsSampleIsLost() {
+    SimWorker last =
+        ledger.workers.stream()
+            .filter(it -> 2 * expendableNodesOf(it).size() > nodesThatHear(it).size())
+            .findFirst()
+            .orElseThrow();
+
+    expendableNodesOf(last).forEach(node -> node.machine().losePower());
+    ledger.workers.stream().filter(it -> it != last).forEach(SimWorker::crash);
+    shop.run(3);
+    shop.everyone().burst(300);
+    shop.run(7);
+
+    assertThat(last.handled()).hasSize(300);
+  }
+
   /** The checker fails the run if a sub-key is in two calls at once. */
   @Test
   void aLongCallKeepsItsSliceWhileEveryReplicaOfItsLogIsReplaced() {
@@ -112,21 +130,35 @@ class SampledNodesTest {
   void aSoughtGroupWaitsForACallWhoseWorkerMustAskWhoLeads() {
     LaneInfo lane = shop.startingLanes.getLast();
     SimWorker caller = beginLongCall(lane);
-    String name = caller.machine().toString();
-    List<Integer> told =
-        shop.cluster.nodes().stream()
-            .filter(
-                node ->
-                    node.broker().report().workers().stream()
-                        .anyMatch(it -> it.name().equals(name)))
-            .map(SimNode::id)
-            .toList();
+    List<Integer> told = nodesThatHear(caller);
     assertThat(told).containsAll(replicasOf(lane));
     seek();
     drain(told);
 
     assertThatAllWaitFor(caller);
     assertThat(replicasOf(lane)).doesNotContainAnyElementsOf(told);
+  }
+
+  /** The rest of the leader's wait is needed for asking who leads, and for two handshakes. */
+  @Test
+  void newsDoesNotPutOffTheTunnelToANewLeader() {
+    LaneInfo lane = shop.startingLanes.getLast();
+    SimWorker caller = beginLongCall(lane);
+    List<Integer> told = nodesThatHear(caller);
+    List<SimNode> cutOff =
+        shop.cluster.nodes().stream().filter(node -> !told.contains(node.id())).toList();
+    cutOff.forEach(node -> shop.cluster.world().network().cut(caller.machine(), node.machine()));
+
+    seek();
+    drain(told);
+    shop.cluster.await(
+        "a node that is cut off leads", () -> cutOff.stream().anyMatch(it -> it.leads(lane.log())));
+    int leader = shop.cluster.leaderOf(lane.log()).id();
+    shop.cluster.world().runFor(600 * MILLISECOND);
+    caller.setPaused(false); // It sends every node a status, as it does for any news.
+    shop.cluster.world().runFor(700 * MILLISECOND);
+
+    assertThat(nodesThatHear(caller)).contains(leader);
   }
 
   @Test
@@ -144,7 +176,7 @@ class SampledNodesTest {
 
   @Test
   void newLeadersKeepTheirWorkersWhenManyNodesAreLost() {
-    List<SimNode> lost = nodesThatShareNoLog();
+    List<SimNode> lost = thoseThatShareNoLog(shop.cluster.nodes());
     assertThat(lost).hasSizeGreaterThan(NODES / 6);
     Traffic traffic = shop.everyone().at(300);
     lost.forEach(node -> node.machine().losePower());
@@ -165,11 +197,11 @@ class SampledNodesTest {
     assertThat(added.broker().report().workers()).hasSizeBetween(16, WORKERS / 2);
   }
 
-  private List<SimNode> nodesThatShareNoLog() {
+  private List<SimNode> thoseThatShareNoLog(List<SimNode> candidates) {
     List<SimNode> nodes = new ArrayList<>();
     Set<Integer> taken = new HashSet<>();
     List<LogInfo> all = shop.admin.view().logs();
-    for (SimNode node : shop.cluster.nodes()) {
+    for (SimNode node : candidates) {
       List<Integer> logs =
           all.stream()
               .filter(log -> log.voters().stream().anyMatch(it -> it.node() == node.id()))
@@ -181,6 +213,22 @@ class SampledNodesTest {
       }
     }
     return nodes;
+  }
+
+  private List<Integer> nodesThatHear(SimWorker worker) {
+    String name = worker.machine().toString();
+    return shop.cluster.nodes().stream()
+        .filter(
+            node ->
+                node.broker().report().workers().stream().anyMatch(it -> it.name().equals(name)))
+        .map(SimNode::id)
+        .toList();
+  }
+
+  private List<SimNode> expendableNodesOf(SimWorker worker) {
+    List<Integer> told = nodesThatHear(worker);
+    return thoseThatShareNoLog(
+        shop.cluster.nodes().stream().filter(node -> told.contains(node.id())).toList());
   }
 
   private void seek() {

@@ -79,7 +79,10 @@ public final class WorkerCore implements Link.Listener {
   private final Map<Integer, Long> toldAt = new HashMap<>();
   private final Set<Integer> toTell = new HashSet<>();
   private final WorkerRoutes routes;
-  private long locatedAt;
+
+  /** The logs whose leaders it has lately asked about, and when. */
+  private final Map<Integer, Long> locatedAt = new HashMap<>();
+
   private long nodesVersion;
   private int topicId;
   private int groupFirstId;
@@ -297,6 +300,7 @@ public final class WorkerCore implements Link.Listener {
   @Override
   public void onLost(Link link) {
     toldAt.remove(link.node());
+    routes.onLost(link.node());
   }
 
   private void tick() {
@@ -341,19 +345,27 @@ public final class WorkerCore implements Link.Listener {
     if (routes.resize()) {
       tellAll();
     }
-    if (routes.mayOmitNodes() && now - locatedAt >= LOCATE_NANOS) {
-      for (int log : inbox.logsUnleasedFor(LOCATE_NANOS)) {
-        locatedAt = now;
-        locate(log);
-      }
+    if (routes.mayOmitNodes()) {
+      seekNewLeaders(now);
     }
   }
 
   /**
-   * The log may have a leader that no lease has named. That must hear from this worker within a
-   * lease, or it gives the slice away in the middle of a call. The other node that is asked knows
-   * from the controller.
+   * A log may have a leader that no lease has named. That must hear from this worker within a
+   * lease, or it gives the slice away in the middle of a call. A question and a tunnel take most of
+   * that time, so neither waits for another log's question, or for the next status.
    */
+  private void seekNewLeaders(long now) {
+    locatedAt.values().removeIf(at -> now - at >= LOCATE_NANOS);
+    for (int log : inbox.logsUnleasedFor(LOCATE_NANOS)) {
+      if (locatedAt.putIfAbsent(log, now) == null) {
+        locate(log);
+      }
+      routes.replicasOf(log).forEach(links::seekBetterLink);
+    }
+  }
+
+  /** The other node that is asked knows from the controller. */
   private void locate(int log) {
     List<Integer> informants = routes.replicasOf(log);
     informants.add(links.anyUsableNode());
