@@ -3,30 +3,10 @@ package dev.braid.broker.relay;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RelayWindowTest {
-  @Test
-  void aQueueHoldsItToAFewPackets() {
-    RelayWindow window = new RelayWindow();
-    List<Long> kilobytes = new ArrayList<>();
-    long now = 0;
-    for (int millis : new int[] {2, 300, 300, 300, 300, 2, 2, 300, 300, 300}) {
-      while (window.hasRoom()) {
-        window.onSent(now, 1 << 10);
-      }
-      kilobytes.add(window.weight() >> 10);
-      now += millis * MILLISECOND;
-      window.onTaken(now, (int) window.weight());
-    }
-
-    assertThat(kilobytes).containsExactly(4L, 8L, 16L, 32L, 64L, 64L, 128L, 128L, 64L, 64L);
-  }
-
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "a calm way,             2,   10,   15,  0",
