@@ -2,6 +2,7 @@
 
 **Decision.** A busy relay sends each node of its district one frame every 10 ms, which holds its clients' frames as bytes. The answers come back in one frame.
 The producers of one machine use the same relay in each district.
+Small clusters stay direct: one connection saves about an eighth of the sale's CPU, but loads the loop, and other keys' worst second was longer in three runs of four.
 
 ## The problem
 On 300 brokers a message cost 4.4 packets at d4f5477, and 3.6 in a skeleton with only the packets and fsyncs. Every packet there passes through a software tunnel, whose cost also grows with a machine's peers.
@@ -66,10 +67,13 @@ These runs are from before brokers stopped giving way in such a surge. One run e
 | none | 67,700 | 281,000 after second 12 |
 | queueing narrows the window to 64 KB at least | 57,400 | not run |
 | a prompt answer earns a sixteenth of a question | 7,500 | Not run. With the window it failed `LostRelaysTest`: a lost zone needs many questions at once |
-| after a question that found nothing wrong, 16 prompt answers earn none | 12,100 | closing p99 2,898 ms, longest write 5,684 |
-| **that, and the window** | 9,600 | recovered: closing p99 72 ms, longest write 2,097 |
+| **after a question that found nothing wrong, 16 prompt answers earn none** | 12,100 | closing p99 2,898 ms, longest write 5,684 |
+| that, and the window | 9,600 | recovered: closing p99 72 ms, longest write 2,097 |
 
 With both, `cold-start`, `lossy-broker` and `lost-zone` recovered on seed 2, with longest writes of 2,391, 2,914 and 1,539 ms. `lossy-broker` on seed 1 had 4,335, since its leader left in the fifth second.
+
+**The window's floor was a wrong guess, and was taken out again.** It costs no packets, but it does cost bytes: 47 relays then filled a narrow leader's link ahead of its heartbeats, and `ReliefTest` saw an election.
+It failed too if a window only kept 64 KB that it had earned, and passed on its one seed with 16.
 
 **A stale queue excused silence.** After two slow trips, a relay told producers that a silent node was only behind, however long ago those trips were. So a lossy relay kept its sends.
 The excuse now runs from when the node last spoke (`RelaySilenceTest`).
@@ -85,3 +89,39 @@ Once an answer takes over 40 ms, Linux stops delaying that connection's acknowle
 | the peak of `flash-sale` | 2.08 | 1.88, 1.87 |
 
 It costs a system call for each write, and keeps Netty's channel on the heap. It has not run on many machines.
+
+## Slow relays that are kept
+In that run the median was 38 ms and a typical second's p99 102, against the skeleton's 25 and 60. A commit took 17.9 ms in the mean.
+The four brokers with over 35% of their CPU stolen lost most of their packets. Those with 15 to 28% kept two thirds or more: a producer judges a relay by its quickest trip, which stalls do not move.
+
+[A patch](trials/relays/slow-relays.patch) has a relay compare its round trips with its district's, and ask an eighth of its producers to leave in each half second while it is slower.
+**It showed no gain, and has not landed.** With stalls of 15 ms (`calm --stall-ms 15 --seconds 14`, seed 1) the closing p99 was 150 ms with it, and 153 without.
+That model stalls clients and leaders too, and the patch asked only 483 times. It also asked 516 times after a lost zone. It has no test, and has not run on many machines.
+
+## One connection while a key is split
+While leaders are busy, a producer whose split keys' sends are 1 to about 30 ms apart sends through one random node. That node holds an acknowledgement for up to 8 ms while others are owed.
+
+These are runs of `flash-sale` with 9 s at the peak, on 32 cores. Each row is one pair, direct and then relayed, on one seed. All were safe. CPU is of brokers, producers and workers in the last seconds of the peak.
+The first five rows shared a machine. The rest shared another, and have the commit pace of 8 ms.
+
+| what is relayed; the linger | CPU, µs a message | packets | busiest loop, % | other keys' worst second, ms | their median second | hot p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| split keys; 12 ms; TCP's quick acknowledgements | 69.9; 62.6 | 2.08; 1.35 | 72; 87 | 113; 84 | 21; 36 | 61; 120 |
+| split keys; 12 ms | 68.0; 63.8 | 1.88; 1.35 | 74; 86 | 168; 93 | 27; 43 | 65; 124 |
+| … on 16 cores | 52.5; 52.2 | 1.71; 1.23 | 57; 58 | 2,818; 569 | 494; 303 | 1,614; 2,671 |
+| … with TLS | 82.7; 83.9 | 1.86; 1.38 | 87; 93 | 218; 258 | 98; 112 | 200; 2,589 |
+| all keys; 20 ms | 69.8; 58.7 | 1.87; 1.01 | 73; 87 | 76; 50 | 24; 28 | 54; 52 |
+| all keys; 16 ms; a wider window | 72.7; 59.0 | 1.85; 1.12 | 76; 85 | 93; 166 | 31; 29 | 58; 85 |
+| … another seed | 64.4; 55.1 | 1.86; 1.10 | 65; 80 | 50; 40 | 24; 26 | 43; 47 |
+| … on 16 cores | 53.6; 53.7 | 1.71; 1.00 | 61; 62 | 524; 745 | 307; 451 | 2,146; 1,991 |
+| … with TLS | 78.4; 71.1 | 1.84; 1.13 | 86; 93 | 154; 225 | 50; 55 | 144; 154 |
+
+**The last design is [kept as a patch](trials/relays/one-connection.patch).** It saves 7 to 14 µs unless CPU is short; the run with 14 had a noisier baseline. But other keys' worst second comes first.
+
+- **It moves work to the thread that has least to spare.** It saves 5 to 7 µs on the threads that write sockets, and adds 2 to 3 on the loop. Try it again once a node has several loops.
+- **The relay's window probably caused the hot key's 2.6 s.** A link carries about 4.5 MB of weight a second, so 128 KB allows a round trip of 28 ms. The patch lets the window follow the rate, up to 1 MB.
+  That was not timed by itself. By the same count the window limits a hot leader at full size once trips queue.
+- **It is not finished.** A relay that is cut off holds sends for 109 ms in the simulator, and would hold quiet keys' too. It fails cases of `LingeringTest`, `SplittingTest`, `ReliefTest` and `RelayWindowTest`, and its documents are of the first design.
+- **A wrong guess:** that quiet keys could stay direct for almost nothing. Their connections fall idle, so by count each of their sends then costs three packets.
+
+Both patches are against the code from before the window's floor was taken out.
