@@ -66,12 +66,26 @@ public final class KnownStops {
    * controller's log passes for a second.
    */
   static boolean isLateFounderTakenForLost(SimCluster cluster, Nemesis nemesis) {
-    return cluster.nodes().stream().anyMatch(it -> !nemesis.hasSoundDisk(it.machine()))
+    List<SimNode> lost =
+        cluster.nodes().stream().filter(it -> !nemesis.hasSoundDisk(it.machine())).toList();
+    return !lost.isEmpty()
         && cluster.nodes().stream()
             .filter(it -> it.isRunning() && nemesis.hasSoundDisk(it.machine()))
             .flatMap(node -> node.broker().report().replicas().stream())
             .filter(it -> it.log() == Ids.CONTROLLER_LOG && it.term() == 0)
-            .anyMatch(it -> it.detail().contains("lost data too"));
+            .map(OfReplica::detail)
+            .anyMatch(
+                it ->
+                    it.contains("lost data too")
+                        || lost.stream().anyMatch(node -> awaitsUnreadable(it, node)));
+  }
+
+  /** A disk that cannot be read says that it is lost only once two peers are intact. */
+  private static boolean awaitsUnreadable(String detail, SimNode lost) {
+    return detail.equals("lost data, and waits to hear from nodes [" + lost.id() + "]")
+        && lost.isRunning()
+        && lost.broker().report().replicas().stream()
+            .anyMatch(it -> it.log() == Ids.CONTROLLER_LOG && it.detail().contains("cannot read"));
   }
 
   private boolean hasHadAnElection(int log) {

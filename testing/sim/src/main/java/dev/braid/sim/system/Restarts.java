@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +49,9 @@ final class Restarts {
   /** By node, its replicas as its earlier processes left them. */
   private final Map<Integer, List<OfReplica>> earlier = new HashMap<>();
 
+  /** A node that a twin has replaced runs on, outside the cluster's list. */
+  private final Set<SimNode> seen = new LinkedHashSet<>();
+
   /** For each process that began with a restart, the nodes that it could hear at each look. */
   private final Map<Broker, List<Set<Integer>>> looks = new IdentityHashMap<>();
 
@@ -61,6 +66,7 @@ final class Restarts {
   private void look() {
     looks.keySet().retainAll(cluster.nodes().stream().map(SimNode::broker).toList());
     pledges.look();
+    seen.addAll(cluster.nodes());
     for (SimNode node : cluster.nodes()) {
       Broker before = processes.put(node.id(), node.broker());
       if (before != null && before != node.broker()) {
@@ -114,13 +120,13 @@ final class Restarts {
     long its =
         Math.max(
             lastIndex(log, earlier.getOrDefault(awaited, List.of()).stream()),
-            lastIndex(log, replicasOf(Set.of(awaited))));
-    return its > lastIndex(log, replicasOf(inReach));
+            lastIndex(log, replicasOf(seen, Set.of(awaited))));
+    return its > lastIndex(log, replicasOf(cluster.nodes(), inReach));
   }
 
-  private Stream<OfReplica> replicasOf(Set<Integer> nodes) {
-    return cluster.nodes().stream()
-        .filter(it -> nodes.contains(it.id()))
+  private static Stream<OfReplica> replicasOf(Collection<SimNode> nodes, Set<Integer> ids) {
+    return nodes.stream()
+        .filter(it -> ids.contains(it.id()))
         .flatMap(it -> it.broker().report().replicas().stream());
   }
 

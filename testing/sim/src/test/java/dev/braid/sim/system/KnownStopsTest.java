@@ -109,6 +109,19 @@ class KnownStopsTest {
   }
 
   @Test
+  void aBondIsReportedBesideAControllerThatAnswersAndCannotCommit() {
+    Watched it = new Watched(9);
+    it.world.network().isolate(it.c.machine());
+    it.world.runFor(6 * SECOND);
+    it.controller.forEach(node -> node.machine().disk().stall(10 * SECOND));
+    it.world.network().heal();
+    it.world.runFor(8 * SECOND);
+
+    assertThat(it.detailOf(it.a)).contains("cannot work with node " + it.c.id());
+    it.cluster.await("it is released", () -> it.detailOf(it.a).isEmpty());
+  }
+
+  @Test
   void aBondThatShouldHaveBeenReleasedIsNot() throws ReflectiveOperationException {
     CodeTransform keepTheBond =
         (code, element) -> {
