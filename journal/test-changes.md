@@ -995,3 +995,15 @@ Its control required that the Java client lose records when the leader's ID chan
 | --- | --- | --- |
 | Those that made an `Append`, or aimed at one or at a `Saved` | They make a frame of one append, and aim at `Appends` and `Acks`. No limit, load or seed has changed | [The frames were replaced](batch-frames.md) |
 | `LateTopicsOfProducersIT`, `ManyTopicsOfProducersIT` | They count rows of acknowledgements, where they counted frames | Rows now share a frame |
+
+## Open bugs that the seeds did not recognise
+
+No limit, load or seed has changed. Each seed below fails at its commit, and passes there with only the classes in this table replaced.
+
+| Class | Change | Seed, and why it is the open bug |
+| --- | --- | --- |
+| `Majorities.calledOff` | A waiting replica that no directory lists counts as a fourth voter. It must be held back by an open bug, in a log that is under repair and has no leader | 9 at 9770f627. Node 5 was promoted, restarted beside the destroyed node 3, and was then called off. That is [restart-beside-an-outage](bugs/restart-beside-an-outage.md) between two sets of voters. A newcomer that was still wanted already counted so |
+| `KnownStops.lacksAnUninformedFounder` | While the bug has stopped the controller, it need not explain a log that lacks a replica and is in no running node's directory. That log must still recover after the vouch | 351 at 55bec94b. A power loss took a new log from every directory, and one founder had no replica of it. Only the controller can tell that one |
+| `Restarts.hadMoreThanAllInReach` | It also reads the log of a node that a twin has replaced | 2001527 at a53bde8e. The original led on beside its clone, and had a longer log than any survivor when both were destroyed |
+| `KnownStops.awaitsUnreadable` | The lost disk may be one that cannot be read, if the late founder waits for it alone | 2000859 and 2001513 at a53bde8e. It is the second form of [disk-lost-at-founding](bugs/disk-lost-at-founding.md), in other words |
+| `Pledges.describe`, which `Bonds` reads | A replica also reports its bond once it has asked for its release for 1 s. `Bonds` still requires that the faults have left the controller no majority | 2625 at 55bec94b. The controller's leader answered, but one follower was paused and the other full: [bound-without-a-controller](bugs/bound-without-a-controller.md) |

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Replica C has been down for over 2 s, and returns while the controller is stopped or out of reach. If a second replica then fails, or **any replica restarts, even with all three running**, the log waits for the controller. It used to go on.
+Replica C has been down for over 2 s, and returns while the controller is stopped, out of reach, or unable to commit. If a second replica then fails, or **any replica restarts, even with all three running**, the log waits for the controller. It used to go on.
 Health says "cannot work with node C until the controller answers". The replica that restarted says that it waits to hear from a node that is up.
 
 The plainest way there is a planned stop of the whole cluster, in which one node exits seconds before the rest, and then a start without one of the controller's nodes. On six real nodes a running producer then saved 0 of 120, where it used to save about 60.
