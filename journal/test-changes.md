@@ -921,7 +921,7 @@ The reader wrote none of them, and read the diffs, not the tables above. That in
 | --- | --- | --- |
 | `HeldAnswersTest`, `HeldMapsIT`, `DearRequestsIT.mapsWithin…` | The topic gets its lanes by splits. The calls and limits are the same | Starting lanes now take a few bytes of a map. The first test saw that no answer was large; the other two had silently lost their load |
 | `OverlapTest.twoHoldNone…` | If a sync from a slow disk's fault is still under way 4 s after the faults end, a write has until 1 s after that sync. Otherwise it has the same 5 s | On seed 8 one sync took 5.7 s, and the log's other follower was wiped. No majority could write. Seeds 13 to 100 passed as they were, at d196642b and a53bde8e |
-| `LostNewsTest.aNodeThatKnowsOfALostTopicIsRefused…` | It is now `aLostTopicComesBackBeside…`: both topics must work, and every message be stored once. The checker lets one lane's ID have two meanings | It required that a topic's ID be given again, which [it no longer is](lost-lineage.md). The lane's ID was given again before too, but the two lanes looked alike |
+| `LostNewsTest.aNodeThatKnowsOfALostTopicIsRefused…` | It is now `aLostTopicComesBackBeside…`: both topics must work, and every message be stored once. The checker lets one lane's ID have two meanings | It required that a topic's ID be given again, which [it no longer is](lost-lineage.md). The lane's ID was given again before too, but the two lanes looked alike. `CatalogMergeTest` still requires the refusal |
 | `CommandLineIT.theArchiveHolds…` | It allows the Kafka port's two jars, and no other of Kafka's | They are part of the product |
 | `AheadPeerTest` | **Stricter:** its mark is gone | `SlowNetworkTest` met [its bug](bugs/peer-ahead-is-ignored.md), which is now fixed |
 
