@@ -74,6 +74,8 @@ With both, `cold-start`, `lossy-broker` and `lost-zone` recovered on seed 2, wit
 
 **The window's floor was a wrong guess, and was taken out again.** It costs no packets, but it does cost bytes: 47 relays then filled a narrow leader's link ahead of its heartbeats, and `ReliefTest` saw an election.
 It failed too if a window only kept 64 KB that it had earned, and passed on its one seed with 16.
+Without the floor, and with brokers no longer giving way so readily, seed 302 recovers: closing p99 62 ms, longest write 2,298, and 4.64 packets in the surge against 4.92 before it.
+So do `cold-start`, `lossy-broker`, `lost-zone` and `double-load` on a fresh seed, 78, with longest writes of 1,744, 2,050, 2,648 and 493 ms.
 
 **A stale queue excused silence.** After two slow trips, a relay told producers that a silent node was only behind, however long ago those trips were. So a lossy relay kept its sends.
 The excuse now runs from when the node last spoke (`RelaySilenceTest`).
