@@ -39,6 +39,7 @@ final class SequenceCheck {
   private ProducerEpoch askedOf;
 
   private int askedFor;
+  private int lastSentBack;
 
   /**
    * Whether it is a repeat of a batch that was taken. If not, it is the next.
@@ -81,14 +82,18 @@ final class SequenceCheck {
     recent.clear();
   }
 
-  /** After this error a client keeps its sequences, and knows that the batch may be stored. */
+  /**
+   * After this error a client keeps its sequences, and knows that the batch may be stored. It goes
+   * back to its oldest batch, which is above the one asked for if that has run out of retries.
+   */
   private void requireRetry(KafkaBatch batch) throws Rejection {
     if (!batch.producer().equals(askedOf) || batch.sequence() < askedFor) {
       askedOf = batch.producer();
       askedFor = batch.sequence();
-    } else if (batch.sequence() == askedFor) {
+    } else if (batch.sequence() <= lastSentBack) {
       return;
     }
+    lastSentBack = batch.sequence();
     throw new Rejection(RETRY_IN_ORDER, "this connection is new: retry from the oldest batch");
   }
 

@@ -12,11 +12,18 @@ import static org.apache.kafka.common.protocol.Errors.REQUEST_TIMED_OUT;
 import static org.apache.kafka.common.protocol.Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -109,6 +116,54 @@ class SequencesIT {
       assertThat(stale.lastError).contains("does not rise");
     }
     assertThat(cluster.storedValues(topic)).containsExactly("created", "captured");
+  }
+
+  /** After the split, no lane can compare the contents of sequence 1. */
+  @Test
+  void aCloneIsNotAcknowledgedWhereATrueRetryIs() throws IOException {
+    try (RawClient original = connect(1);
+        RawClient retry = connect(2);
+        RawClient clone = connect(3)) {
+      original.produce(topic, one(0, 0, "a"), one(0, 1, "b"), one(0, 2, "c"));
+      cluster.admin.splitLane(cluster.openLanes(topic).getFirst().id(), 2);
+      assertThat(retry.produce(topic, one(0, 1, "b"), one(0, 1, "b"))).endsWith(NONE);
+      assertThat(clone.produce(topic, one(0, 1, "x"))).containsExactly(REQUEST_TIMED_OUT);
+      assertThatThrownBy(() -> clone.produce(topic, one(0, 1, "x"))).isInstanceOf(EOFException.class);
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("a", "b", "c");
+  }
+
+  /** Its one retry is spent on the timeout, so it gives up the batch that is then asked for. */
+  @Test
+  void aClientThatRunsOutOfRetriesOnANewConnectionGoesOn() throws Exception {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers", "" + cluster.port(2), "retries", 1, "request.timeout.ms", 2_000);
+    List<String> acknowledged = new ArrayList<>();
+    try (var producer = KafkaCluster.producer(settings)) {
+      BooleanSupplier send =
+          () -> {
+            String value = "" + System.nanoTime();
+            var answer = producer.send(new ProducerRecord<>(topic, "merchant", value));
+            producer.flush();
+            return isAcknowledged(answer) && acknowledged.add(value);
+          };
+      KafkaCluster.await("a first record", send);
+      cluster.processes.node(2).pause();
+      var _ = producer.send(new ProducerRecord<>(topic, "merchant", "given up"));
+      Thread.sleep(3_000);
+      cluster.processes.node(2).resume();
+      producer.flush();
+      KafkaCluster.await("a later record", send);
+    }
+    cluster.awaitHealthy();
+    assertThat(cluster.storedValues(topic))
+        .containsSubsequence(acknowledged)
+        .doesNotHaveDuplicates();
+  }
+
+  private static boolean isAcknowledged(Future<?> answer) {
+    return catchThrowable(answer::get) == null;
   }
 
   /** Otherwise the second would pass for the connection's first, and the retry for a duplicate. */
