@@ -23,6 +23,11 @@ def start_java(s, rate):
     s.produce("pay", "outside", rate, s.braid, "java", "KafkaSender", "pay", *settings(s, "request.timeout.ms=1000"))
 
 
+def start_kcat(s):
+    kcat = Path(__file__).parent.with_name("kcat_sender.py")
+    s.produce("pay", "uniform", 60, sys.executable, kcat, "pay", *settings(s, "socket.timeout.ms=1000", "api.version.request.timeout.ms=1000"))
+
+
 def gateway_of(program):
     """The node to which that program has sent most."""
     words = sh(f"ip netns exec h{CLIENTS} ss -HOntpi state established dport = {PORT}").splitlines()
@@ -35,8 +40,7 @@ def gateway_of(program):
 def kafka(s):
     """Kafka's Java producer and kcat send, both idempotent, while their gateways are frozen and killed at seals."""
     start_java(s, 60)
-    kcat = Path(__file__).parent.with_name("kcat_sender.py")
-    s.produce("pay", "uniform", 60, sys.executable, kcat, "pay", *settings(s, "socket.timeout.ms=1000", "api.version.request.timeout.ms=1000"))
+    start_kcat(s)
     sleep(2)
     for program in "java", "kcat":
         for way, kind in (s.pause, "SPLIT"), (s.kill, "MERGE"), (s.pause, "MERGE"), (s.kill, "SPLIT"):
@@ -45,6 +49,19 @@ def kafka(s):
             with s.fault(f"{way.__name__} node {gateway}, the gateway of {program}, at a {kind.lower()}"):
                 way(gateway)
                 sleep(6 if way == s.pause else 2)
+
+
+@timetable(nodes=3, settings={"kafka": "on"})
+def kafka_cut(s):
+    """The same two producers, while their gateways are cut off from the other nodes, and not from them."""
+    start_java(s, 60)
+    start_kcat(s)
+    sleep(2)
+    for program in ["java", "kcat"] * 2:
+        gateway = gateway_of(program)
+        with s.fault(f"cut off node {gateway}, the gateway of {program}"):
+            s.cut([gateway], s.peers(gateway))
+            sleep(12)
 
 
 @timetable(nodes=3, settings={"kafka": "on", "grpc": "on"})

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.braid.server.local.LocalNode;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -128,7 +129,8 @@ class SequencesIT {
       cluster.admin.splitLane(cluster.openLanes(topic).getFirst().id(), 2);
       assertThat(retry.produce(topic, one(0, 1, "b"), one(0, 1, "b"))).endsWith(NONE);
       assertThat(clone.produce(topic, one(0, 1, "x"))).containsExactly(REQUEST_TIMED_OUT);
-      assertThatThrownBy(() -> clone.produce(topic, one(0, 1, "x"))).isInstanceOf(EOFException.class);
+      assertThatThrownBy(() -> clone.produce(topic, one(0, 1, "x")))
+          .isInstanceOf(EOFException.class);
     }
     assertThat(cluster.storedValues(topic)).containsExactly("a", "b", "c");
   }
@@ -192,6 +194,17 @@ class SequencesIT {
     }
     cluster.awaitHealthy();
     assertThat(cluster.storedValues(topic)).containsExactly("before");
+  }
+
+  /** Once greeted, librdkafka asks that node for metadata again and again. */
+  @Test
+  void aGatewayThatCannotReachTheOthersGreetsNoClient() {
+    List<LocalNode> others = cluster.processes.nodes().subList(1, 3);
+    others.forEach(LocalNode::pause);
+    Throwable thrown = catchThrowable(() -> connect(1).close());
+    others.forEach(LocalNode::resume);
+    cluster.awaitHealthy();
+    assertThat(thrown).isInstanceOf(EOFException.class);
   }
 
   private static MemoryRecords one(int epoch, int sequence, String value) {
