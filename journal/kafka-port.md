@@ -31,7 +31,7 @@ With a proxy that changes the leader's ID on purpose, librdkafka up to 2.11.1 do
 | --- | --- |
 | Take that version off the list | It is Debian's kcat, and the other versions may only have been lucky |
 | Commit each producer's progress in one place before each answer | It would need no trust, and adds a second commit to every batch. Not built |
-| **Send a connection's first batches back, until the client goes back to one of them** | Chosen. Java retries only its oldest batch, and librdkafka waits for all that are in flight before it retries. The test with changing IDs is now one that every version must pass |
+| **Send a connection's first batches back, until the client [goes back to one of them](bugs/kafka-out-of-retries.md)** | Chosen. Java retries only its oldest batch, and librdkafka waits for all that are in flight before it retries. The test with changing IDs is now one that every version must pass |
 
 It costs one retry backoff, 100 ms by default, and a warning in the Java client's log, for each reconnection. The error is `REQUEST_TIMED_OUT`, after which no client renumbers.
 
@@ -44,8 +44,8 @@ After a seal or a restart, that is the answer to an honest retry, and also to a 
 | Store it again | In d4f5477, 135 of 200 records that were retried after a split were stored twice |
 | Read it back from the lanes, and store it again if it is not found | d4f5477 did, and no client could lose a record. But a search that gives up, or meets a trim, gives an honest client a silent second copy, out of order. And when a gateway dies all its producers search at once |
 | Read it back, and answer with an error if it is not found | The client then renumbers the batches behind it, which may be stored. Not built |
-| Believe it | Chosen at first. A client that lies about its name, or a clone of a running one, [lost its own records](bugs/cloned-kafka-producer.md) |
-| **Read it back, and hang up if it is not found** | Chosen. The client's retry is the next search, so a search that gives up or has an old map does no harm. A record that is never found fails at the client's delivery timeout |
+| Read it back, and hang up if it is not found | [Built and withdrawn](bugs/cloned-kafka-producer.md): an honest producer then waited 26 s in a sale |
+| **Believe it** | Chosen. The price: a client that lies about its name, or a clone of a running one, can lose its own records |
 
 ## What else the real clients showed
 

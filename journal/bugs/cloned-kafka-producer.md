@@ -1,25 +1,28 @@
 # cloned-kafka-producer
 
-- Status: fixed
+- Status: open
 - Class: Loss
-- Found by: the port's author, who documented it, and a tester of the port
+- Found by: the port's author, who documented it. A tester of the port showed it
 
 ## How it showed
 
 A producer stored sequences 0 to 2, and its lane was split. Another connection then sent other contents under the same producer ID and sequence 1, as a clone of the process would. That record was acknowledged, and never stored.
 
+No honest client has lost a record. Twelve Java and sixteen Python producers sent 35,000 through five freezes and splits, some with short delivery timeouts, few retries or records that were too large. None was lost, repeated or reordered.
+That run had the patch below, which logs each presumed duplicate that it does not find. It logged none.
+
 ## Cause
 
-The port believed `PRESUMED_DUPLICATE`, which says only that the number has been passed. A batch that is overtaken gets the same answer, which is probably how [kcat once lost nine records](../kafka-port.md#the-first-batch-is-not-always-the-oldest).
+The port believes `PRESUMED_DUPLICATE`, which says only that the number has been passed.
 
 ## Fix
 
-The port reads such a record back from its lanes, with the `RecordFinder` that gRPC's unnamed producers use. If it is not found, the connection is closed and the batch is not answered.
-So an acknowledgement no longer rests on how the client behaves.
+None. [`kafka-read-back.patch`](../trials/kafka-read-back.patch) reads such a record back with gRPC's `RecordFinder`, and hangs up if it is not found. The test then passes.
 
-## Cost
+But in `kafka_sale`, on three overloaded cores, an honest producer's record was then acknowledged 26 s after it was stored, while its requests timed out again and again.
+The likely cause, which was not traced, is that a search is abandoned when the client's timeout closes the connection, and that the next has more lanes to read. At its delivery timeout such a client would store second copies.
 
-A retry that crosses a seal or a restart waits for a search. Other writes cost nothing more. A clone learns of its failure only at its delivery timeout, and so does a retry whose first copy retention has already deleted.
+A search would have to outlive its connection, or be needless: each producer's last five checksums could be committed in one place.
 
 ## Test
 
