@@ -989,6 +989,14 @@ Its control required that the Java client lose records when the leader's ID chan
 | The check's J1 | An answer whose ID is `?` matches any delivered ID | A Kafka producer is given none. The Java, Python and TypeScript clients still give theirs |
 | `GrpcMemoryIT` | It waits until the node has scaled its buffers, and counts the streams that are open at the end. It has 300 streams, not 100, and a case with a large heap. Its bound is the same | It summed over time, and so counted a stream that was ended in its last window, before the client had read that |
 
+A tester who wrote none of them read the changes of this section and the last. No bug was planted.
+
+| Test | Verdict |
+| --- | --- |
+| `ClientTrustIT` | **Accepted, and stricter:** what had to lose records must now lose none, and it still requires that the Java client overtakes. Its earlier form was never committed, so "as they were" could not be compared. It does not require that librdkafka overtakes |
+| The check's J1 | **Accepted.** The topic and the checksum must still match, and B12 and D4 still catch a changed ID and a second copy. Any outside client could answer `?`, but for a saved message only the Kafka ones do |
+| `GrpcMemoryIT` | **Accepted.** The bound is the same, and the load is three times as large. The old sum counted streams that had been freed. The new count would miss a peak that the gateway sheds before the end |
+
 ## Batch frames
 
 | Test | Change | Why |
