@@ -14,7 +14,7 @@ The node still answered ApiVersions. So after each timeout librdkafka connected 
 
 ## Fix
 
-`QuorumCheck` holds a new connection until the node has reached a majority of the controller, and closes it after 5 s. A cut-off node now looks like [a frozen one](frozen-kafka-gateway.md).
+`QuorumCheck` holds that answer until the node has reached a majority of the controller, and closes the connection after 5 s. A cut-off node now looks like [a frozen one](frozen-kafka-gateway.md).
 
 ## Cost
 

@@ -109,6 +109,7 @@ final class KafkaSession {
    * librdkafka shows no such text, and does say that it cannot be idempotent without the offer.
    */
   private boolean greet(ApiVersionsRequestData request) {
+    connection.requireQuorum();
     String given = request.clientSoftwareName() + " " + request.clientSoftwareVersion();
     software = given.matches("[!-~]{1,100} [!-~]{1,100}") ? given : software;
     return TrustedClients.ALL.contains(software) || !software.contains("rdkafka");

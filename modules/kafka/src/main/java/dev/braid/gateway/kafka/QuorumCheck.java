@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Holds one thread's new connections until this node has reached a majority of the controller.
+ * Holds one thread's answers to ApiVersions until this node has reached a majority of the
+ * controller.
  *
  * <p>Without that it can serve none of them. If it answered ApiVersions, librdkafka would count it
  * as up, and would ask no other node for metadata.
