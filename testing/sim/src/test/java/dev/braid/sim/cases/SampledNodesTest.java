@@ -162,6 +162,22 @@ class SampledNodesTest {
   }
 
   @Test
+  void aLongCallKeepsItsSliceThoughAnIdleLinkToTheNextLeaderHasJustBeenCut() {
+    LaneInfo lane = shop.startingLanes.getLast();
+    SimWorker caller = beginLongCall(lane);
+    SimNode leader = shop.cluster.leaderOf(lane.log());
+    List<Integer> replicas = replicasOf(lane);
+
+    shop.cluster.nodes().stream()
+        .filter(node -> node != leader && replicas.contains(node.id()))
+        .forEach(node -> shop.cluster.world().network().cut(caller.machine(), node.machine()));
+    leader.stop();
+    shop.run(6);
+
+    assertThat(ledger.group.redeliveries()).isZero();
+  }
+
+  @Test
   void aSaleIsSplitAmongWorkersThatItsLeaderNeverHeardOf() {
     Traffic others = shop.everyone().at(300);
     Traffic sale = shop.merchant("hot").ofOrdersAtOnce(100_000).at(25);

@@ -373,6 +373,7 @@ public final class WorkerCore implements Link.Listener {
       Link link = links.isUnusable(node) ? null : links.to(node);
       if (link != null) {
         link.send(new Request.Locate(log));
+        link.probe(); // An idle link that is cut would otherwise be trusted for over a lease.
       }
     }
   }
