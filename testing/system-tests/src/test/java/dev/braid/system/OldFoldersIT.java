@@ -25,15 +25,21 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Folders that earlier releases wrote open whole. {@link SampleFolders} made them. */
 class OldFoldersIT {
+  private static final List<String> BEFORE_NAMED_PRODUCERS = List.of("c79de7e", "5e4459dc");
+
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
+  static Stream<String> samples() {
+    return Stream.concat(BEFORE_NAMED_PRODUCERS.stream(), Stream.of("d196642b"))
+        .flatMap(release -> Stream.of(release + "-tail", release + "-checkpoints"));
+  }
+
   @ParameterizedTest
-  @ValueSource(
-      strings = {"c79de7e-tail", "c79de7e-checkpoints", "5e4459dc-tail", "5e4459dc-checkpoints"})
+  @MethodSource("samples")
   void everyGroupGetsWhatTheOldReleaseGaveIt(String name) throws Exception {
     Path archive = Path.of("src", "test", "folders", name + ".tar.gz");
     Path folder =
@@ -63,11 +69,13 @@ class OldFoldersIT {
     assertThat(read("payments/picky", parked.size())).map(Delivery::id).isEqualTo(parked);
 
     assertThatNewDataJoins(all);
+    if (BEFORE_NAMED_PRODUCERS.stream().noneMatch(name::startsWith)) {
+      assertThat(SampleFolders.sendRows(cluster.braid, SampleFolders.ROWS + 1)).isOne();
+    }
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"c79de7e-tail", "c79de7e-checkpoints", "5e4459dc-tail", "5e4459dc-checkpoints"})
+  @MethodSource("samples")
   void anExportGivesWhatTheOldReleaseGaveANewGroup(String name, @TempDir Path folder)
       throws Exception {
     Files.copy(Path.of("src", "test", "folders", name + ".tar.gz"), folder.resolve("old.tar.gz"));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
+import dev.braid.client.NamedProducer;
 import dev.braid.client.Producer;
 import dev.braid.client.Worker;
 import dev.braid.protocol.model.ClusterView;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
 
 /**
  * Makes a release write the data folders that {@code OldFoldersIT} opens. That release runs this
@@ -44,6 +46,9 @@ final class SampleFolders {
   static final String TOPIC = "payments";
   static final String DELIVERED = "delivered";
   static final String PARKED = "order-3";
+
+  /** How many messages a named producer has sent, in folders of format 3 or later. */
+  static final int ROWS = 30;
 
   /** As TOPIC/GROUP. Dead letters are read first, since the picky group will add more. */
   static final List<String> GROUPS =
@@ -136,6 +141,7 @@ final class SampleFolders {
     admin.ensureGroup(TOPIC, "sought", new GroupSettings(GroupSettings.END, false));
     admin.setDeadLetters(TOPIC, "picky", "rejects", 0);
     send(TOPIC);
+    var _ = sendRows(braid, ROWS / 2);
     List<LaneInfo> first = openLanes();
     first.forEach(lane -> admin.splitLane(lane.id(), 2));
     Thread.sleep(SETTLE);
@@ -148,6 +154,7 @@ final class SampleFolders {
       park();
     }
     send(TOPIC);
+    var _ = sendRows(braid, ROWS);
     for (LaneInfo parent : first.subList(0, 2)) {
       admin.mergeLanes(
           openLanes().stream()
@@ -205,6 +212,16 @@ final class SampleFolders {
         saves.add(producer.send(new Message("shop-" + i % 15, "order-" + i % 15, headers, value)));
       }
       saves.forEach(CompletableFuture::join);
+    }
+  }
+
+  /** Replays an outbox from its first row, and returns how many rows were new. */
+  static long sendRows(Braid braid, int rows) {
+    try (NamedProducer producer = braid.namedProducer(TOPIC, "outbox")) {
+      return IntStream.rangeClosed(1, rows)
+          .mapToObj(i -> producer.send(i, Message.of("till-" + i, "row-" + i, new byte[] {'r'})))
+          .filter(receipt -> !receipt.join().isDuplicate())
+          .count();
     }
   }
 
