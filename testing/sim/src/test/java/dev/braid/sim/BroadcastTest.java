@@ -16,15 +16,17 @@ import dev.braid.sim.world.World;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The controller's changes in a cluster that is too large for it to tell each node. */
 class BroadcastTest {
   private final SimCluster cluster = SimCluster.launch(World.scripted(), 40, 3, Tuning.DEFAULT);
   private final World world = cluster.world();
 
-  @Test
-  void nodesPassChangesOnAndMissNoneIfOneOfThemIsDown() {
+  @ParameterizedTest(name = "it is frozen: {0}")
+  @ValueSource(booleans = {false, true})
+  void nodesPassChangesOnAndMissNoneIfOneOfThemIsDown(boolean frozen) {
     cluster.awaitWhole();
     world.runFor(SECOND);
     Map<Machine, Integer> copies = new LinkedHashMap<>();
@@ -42,7 +44,11 @@ class BroadcastTest {
     assertThat(copies.values()).isNotEmpty().allMatch(count -> count <= 16);
 
     copies.remove(cluster.leaderOf(0).machine());
-    List.copyOf(copies.keySet()).getLast().losePower();
+    if (frozen) {
+      List.copyOf(copies.keySet()).getLast().pause();
+    } else {
+      List.copyOf(copies.keySet()).getLast().losePower();
+    }
     create("another", 350 * MILLISECOND);
   }
 
@@ -59,7 +65,7 @@ class BroadcastTest {
     cluster.admin().createTopic(topic, 1, TopicSettings.DEFAULT);
     world.runFor(withinNanos);
     assertThat(cluster.nodes())
-        .filteredOn(SimNode::isRunning)
+        .filteredOn(it -> it.isRunning() && !it.machine().isPaused())
         .allMatch(it -> it.broker().view().topic(topic).isPresent());
   }
 }
