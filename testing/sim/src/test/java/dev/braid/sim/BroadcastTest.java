@@ -10,7 +10,6 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.cluster.SimCluster;
-import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.util.LinkedHashMap;

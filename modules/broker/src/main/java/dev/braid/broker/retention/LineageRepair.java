@@ -64,7 +64,7 @@ final class LineageRepair {
   }
 
   Strays strays() {
-    orphans.removeIf(it -> lineage.hasLane(it.id()) || lanes.isDeleted(it.topic()));
+    orphans.removeIf(it -> !isYetToBeListed(it));
     return orphans.isEmpty()
         ? strays
         : new Strays(
@@ -137,9 +137,18 @@ final class LineageRepair {
     }
   }
 
-  private boolean isOrphan(LaneInfo child) {
+  /**
+   * A lane that the metadata has passed may have been retired, and be asked about by a deposed
+   * leader. If it was lost instead, its own log reports it.
+   */
+  private boolean isYetToBeListed(LaneInfo child) {
     return !lineage.hasLane(child.id())
-        && !lanes.isDeleted(child.topic())
+        && lineage.precedes(child)
+        && !lanes.isDeleted(child.topic());
+  }
+
+  private boolean isOrphan(LaneInfo child) {
+    return isYetToBeListed(child)
         && child.parents().stream()
             .anyMatch(id -> Ids.logOf(id) == context.log() && !mayBeParent(lanes.get(id), child));
   }
