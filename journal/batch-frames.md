@@ -11,7 +11,7 @@ This is the first step of [the data path](data-path.md). Its targets were 2 mill
 - **`Intake` checks quotas and seals once for each run** of a lane's appends, and `Acknowledgements` answers a run with one row. A producer gets a frame for each of its frames in an entry, and not one for the entry.
 - **A record is copied once,** from its frame into the entry. It is copied twice if it is held, deferred, under 96 bytes, or a small part of its array, as in a relay's packet. `ArrivingFrame` decides, so that the queue's limits still bound memory.
 - **A frame has at most 1,024 appends, and draws at most 32 redirects at once,** since other clients wait while it is dealt with. The rest are refused as busy.
-- **`CommitPace` doubles the time between entries** for a log that takes over 16,000 messages a second, unless its entries are large already.
+- **`CommitPace` doubles the time between entries** for a log that takes over 16,000 messages a second, unless its entries are large already, or hold 1,024 messages. That is a producer's window: without the second exception, `SplittingTest`'s one producer could no longer outrun a lane. The table below was measured without it.
 
 Two parts of the plan were not built. An append is still one object while it waits for its verdict: runs in `bulk` should be about three appends long, so an object for each run would save little.
 And sequences are not in a flat table. By our arithmetic a row there takes about 35 bytes against 20, which the budget for deduplication would pay for. `RowPrefetcher` overlaps the cache misses instead.
