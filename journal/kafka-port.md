@@ -105,3 +105,14 @@ Each timetable ran on three cores of a busy machine, where the check asks for fi
 | `kafka`, first form | 74,211 | It ended after four faults of eight: the driver sent kcat's messages natively. One second of the native producers missed 50 ms |
 | `kafka` | 131,449 | **It failed.** [One send of kcat's waited 5.008 s](bugs/frozen-kafka-gateway.md), and one second of the native producers had a p99 of 61 ms |
 | `kafka_sale` | 35,968 | It passed. Three sales from six Kafka producers split their lanes, Python workers got everything in order, and 10 lanes were open at the end, as at the start |
+
+## An independent test
+
+Twelve Java and sixteen Python producers sent 30,000 records through four freezes and splits. Some had few retries, records that were too large, or a delivery timeout of 2 s. Nothing acknowledged was lost, and no first copy was out of order.
+**The four Python producers with that timeout stored 41 second copies,** as [the guide](../docs/kafka.md#what-is-weaker) warns. The others stored none.
+
+| timetable | code | result |
+| --- | --- | --- |
+| `kafka_cut` | before [its fix](bugs/cut-off-kafka-gateway.md); after it | The longest wait was 12.7 s; then 4.6 s |
+| `kafka` | with [the read-back](bugs/cloned-kafka-producer.md) | It failed only for one second whose p99 was 329 ms. The longest wait was 4.6 s |
+| `kafka_sale` | with the read-back; without it | It failed with a wait of 26 s and 17 lanes left open; then it passed. Builds shared its cores, more so in the first run |

@@ -8,8 +8,7 @@
 
 A producer stored sequences 0 to 2, and its lane was split. Another connection then sent other contents under the same producer ID and sequence 1, as a clone of the process would. That record was acknowledged, and never stored.
 
-No honest client has lost a record. Twelve Java and sixteen Python producers sent 35,000 through five freezes and splits, some with short delivery timeouts, few retries or records that were too large. None was lost, repeated or reordered.
-That run had the patch below, which logs each presumed duplicate that it does not find. It logged none.
+No honest client lost a record in [the runs that followed](../kafka-port.md#an-independent-test).
 
 ## Cause
 
