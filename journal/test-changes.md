@@ -1015,3 +1015,7 @@ No limit, load or seed has changed. Each seed below fails at its commit, and pas
 | `Restarts.hadMoreThanAllInReach` | It also reads the log of a node that a twin has replaced | 2001527 at a53bde8e. The original led on beside its clone, and had a longer log than any survivor when both were destroyed |
 | `KnownStops.awaitsUnreadable` | The lost disk may be one that cannot be read, if the late founder waits for it alone | 2000859 and 2001513 at a53bde8e. It is the second form of [disk-lost-at-founding](bugs/disk-lost-at-founding.md), in other words |
 | `Pledges.describe`, which `Bonds` reads | A replica also reports its bond once it has asked for its release for 1 s. `Bonds` still requires that the faults have left the controller no majority | 2625 at 55bec94b. The controller's leader answered, but one follower was paused and the other full: [bound-without-a-controller](bugs/bound-without-a-controller.md) |
+
+`PastBug.UNREACHABLE_NODE_TAKEN_FOR_UP` now removes a second guard too. A node is up only once it has [heard of the controller's last start](lost-lineage.md), so the old mutant no longer had the bug. Seed 14 finds it again.
+
+The reader of these seeds also read the changes to `OverlapTest` and `LostNewsTest`. The first excuses only the time of a sync that the fault began, as the seeds do. The second lets one named lane's ID be reused, and requires more of the messages.

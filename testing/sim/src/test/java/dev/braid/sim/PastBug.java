@@ -103,7 +103,9 @@ enum PastBug {
   UNREACHABLE_NODE_TAKEN_FOR_UP(
       "BRIEF|RECOVERS",
       with(Fault.UNREACHABLE_NODE),
-      it -> it.replace("broker.cluster.PeerMessage$Heartbeat", "answered", YES)),
+      it ->
+          it.replace("broker.cluster.PeerMessage$Heartbeat", "answered", YES)
+              .change("broker.controller.Liveness", "changes", PastBug::ignoreRestarts)),
   CLIENTS_WAIT_OUT_A_CUT(
       "BRIEF", singly(Fault.CLIENTS_CUT), it -> it.replace("client.core.Links", "isUnusable", NO)),
   RELAY_NEVER_REPLACED(
@@ -238,6 +240,14 @@ enum PastBug {
       code.dup_x2().with(element).pop();
     } else {
       code.with(element);
+    }
+  }
+
+  /** A node must also have heard of the controller's last start, which takes a round trip too. */
+  private static void ignoreRestarts(CodeBuilder code, CodeElement element) {
+    code.with(element);
+    if (element instanceof InvokeInstruction call && call.name().equalsString("restarted")) {
+      code.pop2().lconst_0();
     }
   }
 
