@@ -2,6 +2,7 @@ package dev.braid.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import java.net.InetSocketAddress;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,13 @@ class MachineNumberTest {
     assertThat(number("172.17.0.2", "172.31.0.9"))
         .isPresent()
         .isEqualTo(number("192.168.0.7", "172.31.0.9"));
+  }
+
+  /** Rootless containers have this address on every host. */
+  @Test
+  @KnownBug("one-address-one-relay")
+  void norIsItUsedIfTheNatHasTheNodesPrefix() {
+    assertThat(number("10.0.2.100", "10.0.7.9")).isNotEqualTo(OptionalInt.of(0x0A000264));
   }
 
   @Test
