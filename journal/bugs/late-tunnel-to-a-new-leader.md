@@ -31,3 +31,4 @@ None while leases arrive, or in a cluster of under 16 nodes.
 ## Test
 
 `SampledNodesTest.newsDoesNotPutOffTheTunnelToANewLeader`, and `aLongCallKeepsItsSliceThoughAnIdleLinkToTheNextLeaderHasJustBeenCut`. The shared timer was found by reading, and has no test.
+The real run had no overlap after the last fix. That is one run, whose new replicas were other nodes.
