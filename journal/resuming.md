@@ -37,6 +37,10 @@ A vouch on that same machine is as today, which covers a power cut. On another m
 
 Those two were argued, and not modelled.
 
+A second reader tried to break the argument. It holds if A must resume beside *either* peer's death, even one that came after A stopped: the memo's quorum and the vouch's then share only A.
+It does not hold if A may resume only beside an outage that it had seen. A would write its one live peer on its disk, and then in its memo, and erase them in the opposite order. A memo would resume only with that peer, and a vouch for that disk would need the same peer, whose record of epochs admits one of the two.
+With no peer named, the memo waits for both and the vouch is as today. This needs no operator's word about a machine. But two nodes that fail together still need a vouch, and that is refused if the named peer has died since. It is not modelled.
+
 ## What else the builder must keep
 - **A snapshot of a whole VM, with its memory, copies the memo.** If the node was stopped at the time, today's rule survives that snapshot's return, and this design does not. It is the fourth row above.
   The memo must be voided by something that such a return changes, such as the VM's generation ID. Until that is shown to work, the design must not land.
