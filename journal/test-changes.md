@@ -1019,3 +1019,6 @@ No limit, load or seed has changed. Each seed below fails at its commit, and pas
 `PastBug.UNREACHABLE_NODE_TAKEN_FOR_UP` now removes a second guard too. A node is up only once it has [heard of the controller's last start](lost-lineage.md), so the old mutant no longer had the bug. Seed 14 finds it again.
 
 The reader of these seeds also read the changes to `OverlapTest` and `LostNewsTest`. The first excuses only the time of a sync that the fault began, as the seeds do. The second lets one named lane's ID be reused, and requires more of the messages.
+## A split that came before the new logs' loads
+
+`lost-with-the-controller.sh` now waits 3 s before its first split. Its case `nodes` ended with "cannot tell" in four runs of four, before the rollback: it split as soon as the new logs had leaders, and no child went to them. The fault and every assertion are the same.

@@ -39,6 +39,7 @@ await_log '[1-4],[4-6],[4-6]' >/dev/null || give_up "no log is on the other node
 if [[ $case == members || $case == both ]]; then
   for n in 3 2; do ask node drain $n --wait 2m >/dev/null || give_up "node $n was not replaced"; done
 else
+  sleep 3 # A split uses only the logs whose loads its leader has been told.
   ask lane split $lane --ways 8 >/dev/null || give_up "no split: $(tail -n 1 "$work/client.log")"
 fi
 send 1 200 >/dev/null || give_up "no messages"
