@@ -941,6 +941,7 @@ The reader wrote none of them, and read each diff of an existing test from 7a3e3
 | `FencedIntoAStrangerTest`, `NewerThanTheBackupTest`, `StartByAgeTest`, `ScaleTest`, `membership.pml` | Stricter |
 | `PrincipalQueuesTest`, `FramingFuzzTest`, `NetworkTest`, the two scripts' subnet | The same loads and assertions |
 | `sim crowd` | **Changed with no row.** A machine's producers share relays, as in the product. `--unshared` gives the old choice. The other traffic and the limits are the same |
+| `RelayWindowTest.aQueueHoldsItToAFewPackets`, deleted since | It came and went with the window's floor, which `ReliefTest` showed to be harmful. It was no fault test |
 
 ## The flat producer
 
@@ -1019,6 +1020,8 @@ No limit, load or seed has changed. Each seed below fails at its commit, and pas
 `PastBug.UNREACHABLE_NODE_TAKEN_FOR_UP` now removes a second guard too. A node is up only once it has [heard of the controller's last start](lost-lineage.md), so the old mutant no longer had the bug. Seed 14 finds it again.
 
 The reader of these seeds also read the changes to `OverlapTest` and `LostNewsTest`. The first excuses only the time of a sync that the fault began, as the seeds do. The second lets one named lane's ID be reused, and requires more of the messages.
+
 ## A split that came before the new logs' loads
 
 `lost-with-the-controller.sh` now waits 3 s before its first split. Its case `nodes` ended with "cannot tell" in four runs of four, before the rollback: it split as soon as the new logs had leaders, and no child went to them. The fault and every assertion are the same.
+A second reader finds it as strict: the wait is in the set-up, before any message is sent.
