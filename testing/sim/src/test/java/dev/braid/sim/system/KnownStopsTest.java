@@ -5,19 +5,25 @@ import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.MTD_void;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport.Role;
+import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.Mutant;
 import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.Machine;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -31,6 +37,34 @@ class KnownStopsTest {
   @Test
   void aRestartBesideADestroyedNodeIsExcused() {
     assertThat(new Stories().apply("restart beside a destroyed node")).isEqualTo(EXCUSED);
+  }
+
+  @Test
+  void soIsOneOfAFourthVoterThatWasCalledOff() {
+    Watched it = new Watched(9);
+    int log = it.lane.log();
+    Majorities alive = new Majorities(it.cluster, it.nemesis, (_, _) -> false);
+    Supplier<LogInfo> listed = () -> alive.view().log(log).orElseThrow();
+    List<Machine> promoters = new ArrayList<>();
+    String promotion = "log " + log + ": repair step PROMOTE";
+    it.cluster.aim().atLogLine(promotion, promoters::add);
+    it.cluster.aim().atLogLine(promotion, _ -> it.a.machine().disk().stall(SECOND));
+    it.c.destroy();
+    it.cluster.await("a newcomer is promoted", () -> !promoters.isEmpty());
+    it.world.runFor(SECOND / 10);
+    List<SimNode> newcomers = new ArrayList<>(alive.nodesOf(listed.get().wanted()));
+    newcomers.removeAll(List.of(it.a, it.b));
+    SimNode fourth = newcomers.getFirst();
+    fourth.machine().kill();
+    fourth.start();
+    it.cluster.admin().call(new Operation.DrainNode(fourth.id(), true));
+    it.world.runFor(5 * SECOND);
+
+    assertThat(alive.nodesOf(listed.get().replicas())).doesNotContain(fourth);
+    assertThat(alive.hasOneFor(it.a.machine(), listed.get())).isTrue();
+    Majorities rejoined = new Majorities(it.cluster, it.nemesis, it.restarts::holdsBack);
+    assertThat(rejoined.hasOneFor(it.a.machine(), listed.get())).isFalse();
+    assertThat(it.stops.match()).containsExactly(fourth);
   }
 
   @Test
