@@ -10,7 +10,7 @@ import java.util.Set;
 
 /**
  * The clients that may be idempotent, by the exact name and version that they give in ApiVersions.
- * One that is wrongly listed loses records: see journal/kafka-port.md.
+ * One that is wrongly listed repeats or reorders records: see journal/kafka-port.md.
  */
 final class TrustedClients {
   static final Set<String> ALL = read();

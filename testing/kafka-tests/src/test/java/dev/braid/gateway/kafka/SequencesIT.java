@@ -14,7 +14,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.server.local.LocalNode;
 import java.io.EOFException;
 import java.io.IOException;
@@ -122,7 +121,6 @@ class SequencesIT {
 
   /** After the split, no lane can compare the contents of sequence 1. */
   @Test
-  @KnownBug("cloned-kafka-producer")
   void aCloneIsNotAcknowledgedWhereATrueRetryIs() throws IOException {
     try (RawClient original = connect(1);
         RawClient retry = connect(2);
