@@ -117,6 +117,16 @@ final class RawClient implements AutoCloseable {
     return request;
   }
 
+  /** To as many topics as a connection may use. Only the first exists. */
+  static ProduceRequestData widestRequest(String topic, MemoryRecords batch) {
+    ProduceRequestData request = request(topic, batch);
+    TopicProduceData first = request.topicData().iterator().next();
+    for (int i = 1; i < KafkaSession.MAX_TOPICS; i++) {
+      request.topicData().add(first.duplicate().setName("open-absent-" + i));
+    }
+    return request;
+  }
+
   /** Sends them all before it reads an answer. */
   List<Errors> produce(String topic, MemoryRecords... batches) throws IOException {
     for (MemoryRecords batch : batches) {
