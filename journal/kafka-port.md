@@ -44,8 +44,9 @@ After a seal or a restart, that is the answer to an honest retry, and also to a 
 | Store it again | In d4f5477, 135 of 200 records that were retried after a split were stored twice |
 | Read it back from the lanes, and store it again if it is not found | d4f5477 did, and no client could lose a record. But a search that gives up, or meets a trim, gives an honest client a silent second copy, out of order. And when a gateway dies all its producers search at once |
 | Read it back, and answer with an error if it is not found | The client then renumbers the batches behind it, which may be stored. Not built |
-| Read it back, and hang up if it is not found | [Built and withdrawn](bugs/cloned-kafka-producer.md): an honest producer then waited 26 s in a sale |
-| **Believe it** | Chosen. The price: a client that lies about its name, or a clone of a running one, can lose its own records |
+| Believe it | Chosen at first. A client that lies about its name, or a clone of a running one, lost its own records |
+| Read it back, and hang up if it is not found | Built and withdrawn: a search ended with its connection, and an honest producer waited 26 s in a sale |
+| **The same, with a search that outlives its connection** | [Chosen](bugs/cloned-kafka-producer.md). It may cost time, but never a record |
 
 ## What else the real clients showed
 
@@ -114,5 +115,6 @@ Twelve Java and sixteen Python producers sent 30,000 records through four freeze
 | timetable | code | result |
 | --- | --- | --- |
 | `kafka_cut` | before [its fix](bugs/cut-off-kafka-gateway.md); after it | The longest wait was 12.7 s; then 4.6 s |
-| `kafka` | with [the read-back](bugs/cloned-kafka-producer.md) | It failed only for one second whose p99 was 329 ms. The longest wait was 4.6 s |
-| `kafka_sale` | with the read-back; without it | It failed with a wait of 26 s and 17 lanes left open; then it passed. Builds shared its cores, more so in the first run |
+| `kafka` | with [the first read-back](bugs/cloned-kafka-producer.md) | It failed only for one second whose p99 was 329 ms. The longest wait was 4.6 s |
+| `kafka_sale` | with the first read-back; without it | It failed with a wait of 26 s and 17 lanes left open; then it passed. Builds shared its cores, more so in the first run |
+| `kafka_sale` | with searches that outlive their connections | It passed, on four cores. The longest wait was 0.45 s, so no request timed out |

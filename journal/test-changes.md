@@ -1025,3 +1025,10 @@ The reader of these seeds also read the changes to `OverlapTest` and `LostNewsTe
 
 `lost-with-the-controller.sh` now waits 3 s before its first split. Its case `nodes` ended with "cannot tell" in four runs of four, before the rollback: it split as soon as the new logs had leaders, and no child went to them. The fault and every assertion are the same.
 A second reader finds it as strict: the wait is in the set-up, before any message is sent.
+
+## A Kafka client that had to outrun its node
+
+`KafkaBadInputIT.hangingUpFreesNoMemoryThatIsStillInUse` expected one of 100 connections to be refused, each of which starts 256 lookups and hangs up. But the node answers those lookups meanwhile, and rightly frees their memory, so a refusal came only if the client was the faster.
+
+The assertion is now in `HangUpTest`, with the same request and count, where no node answers and the clock stands still. That test also requires that 8 MiB stay charged after one hang-up, and that all is released once the lookups end. It fails without `TopicWriter`'s charge.
+The same load still meets a real node in `KafkaBadInputIT.aClientThatStartsLookupsAndHangsUpStopsNoOther`, which no longer requires a refusal.
