@@ -1032,3 +1032,4 @@ A second reader finds it as strict: the wait is in the set-up, before any messag
 
 The assertion is now in `HangUpTest`, with the same request and count, where no node answers and the clock stands still. That test also requires that 8 MiB stay charged after one hang-up, and that all is released once the lookups end. It fails without `TopicWriter`'s charge.
 The same load still meets a real node in `KafkaBadInputIT.aClientThatStartsLookupsAndHangsUpStopsNoOther`, which no longer requires a refusal.
+A second reader accepts it. The old refusal was a race, the new test asks for more, and an honest client must still be served after the real load.
