@@ -118,3 +118,4 @@ Twelve Java and sixteen Python producers sent 30,000 records through four freeze
 | `kafka` | with [the first read-back](bugs/cloned-kafka-producer.md) | It failed only for one second whose p99 was 329 ms. The longest wait was 4.6 s |
 | `kafka_sale` | with the first read-back; without it | It failed with a wait of 26 s and 17 lanes left open; then it passed. Builds shared its cores, more so in the first run |
 | `kafka_sale` | with searches that outlive their connections | It passed, on four cores. The longest wait was 0.45 s, so no request timed out |
+| `kafka` | the same | **It failed:** [kcat waited up to 13 s](bugs/frozen-kafka-gateway.md). All 118,245 messages were stored once, and in order |
