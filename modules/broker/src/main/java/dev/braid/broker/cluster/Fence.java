@@ -47,6 +47,7 @@ public final class Fence {
   private long savedFenceVersion;
   private boolean controllerAnswers;
   private boolean controllerLost;
+  private boolean withholds;
 
   /** Incarnations that this node has admitted ahead of the controller, by node. */
   private final Map<Integer, Change.NodeAdmitted> promises = new TreeMap<>();
@@ -80,7 +81,43 @@ public final class Fence {
   PeerMessage.Introduce introduce(NodeInfo self) {
     long former = formerIncarnation == metadata.incarnationOf(self.id()) ? formerIncarnation : 0;
     return new PeerMessage.Introduce(
-        self, clusterId(), incarnation, former, metadata.fenceVersion(), metadata.point());
+        self,
+        clusterId(),
+        incarnation,
+        former,
+        metadata.fenceVersion(),
+        withholds ? History.Point.START : metadata.point());
+  }
+
+  /**
+   * An empty disk may have copied a term that the controller's other voters lack. It would be a
+   * stranger to them, and they cannot reopen without it. So until a controller answers, it acts as
+   * if it had copied nothing.
+   */
+  public void withholdIfAStrangerToAll(int self, boolean empty) {
+    if (!empty || !controllerLost) {
+      return;
+    }
+    List<Integer> voters = controllersVoters();
+    withholds |=
+        incarnation != metadata.incarnationOf(self)
+            && voters.contains(self)
+            && voters.size() > 1
+            && voters.stream()
+                .filter(it -> it != self)
+                .map(votersMet::get)
+                .allMatch(it -> it != null && isATermBehind(it.point()));
+  }
+
+  private boolean isATermBehind(History.Point point) {
+    return point.version() > 0
+        && metadata.hasPassed(point)
+        && metadata.history().hasTermAfter(point.version());
+  }
+
+  /** Whether this node must pass its copy of the metadata to no other. */
+  boolean withholds() {
+    return withholds;
   }
 
   /**
@@ -91,7 +128,9 @@ public final class Fence {
     return own.clusterId() != clusterId()
         || own.incarnation() != incarnation
         || own.fenceVersion() != metadata.fenceVersion()
-        || own.point().version() < metadata.lastChanges().restarted()
+        || (withholds
+            ? own.point().version() > 0
+            : own.point().version() < metadata.lastChanges().restarted())
         || metadata.lacks(own.point());
   }
 
@@ -155,6 +194,7 @@ public final class Fence {
   /** While it does, it alone admits disks: only it knows whether the last one is still alive. */
   public void setControllerAnswers(boolean answers) {
     controllerAnswers = answers;
+    withholds &= !answers;
   }
 
   public boolean controllerAnswers() {

@@ -171,6 +171,7 @@ public final class MetadataCache {
     long now = node.nanos();
     fence.setControllerAnswers(isAnswered());
     fence.setControllerLost(now - (answeredAt == 0 ? startedAt : answeredAt) > LONG_LOST_NANOS);
+    fence.withholdIfAStrangerToAll(node.id(), replicas.all().noneMatch(Replica::isOpen));
     replicas
         .controller()
         .map(Controller::metadata)
@@ -489,7 +490,6 @@ public final class MetadataCache {
       if (incarnation == metadata.incarnationOf(node.id())) {
         fence.setFormerIncarnation(incarnation);
       }
-
       incarnation = Fence.incarnationAbove(admitted, node.host().random());
     }
     if (mustSave()) {
