@@ -943,6 +943,20 @@ The reader wrote none of them, and read each diff of an existing test from 7a3e3
 | `sim crowd` | **Changed with no row.** A machine's producers share relays, as in the product. `--unshared` gives the old choice. The other traffic and the limits are the same |
 | `RelayWindowTest.aQueueHoldsItToAFewPackets`, deleted since | It came and went with the window's floor, which `ReliefTest` showed to be harmful. It was no fault test |
 
+## The changes that were left without a verdict
+
+The reader wrote none of them. The runs were on 9f0f8698, once each.
+
+| Change | Verdict |
+| --- | --- |
+| `CollapseTest`, whose producers now share relays with `sim crowd` | **Accepted.** It follows the product's default, and hides no failure: with `--unshared` every case passes too, and the mutant without budgets still collapses. But producers that cannot number their machine still choose at random, and no test now runs that choice under this load |
+| `RelayTickTest.aQuietRelayHoldsNothingBack`, in 78b3ecf7: twice the load, and a count of frames in place of a p99 under 15 ms | **Changed with no row, and accepted.** The old form fails, at 15.23 ms, and gives exactly that with the tick removed, so the tick is not the cause. With the tick always on, both forms fail: 22.3 ms, and 1,182 frames where 2,400 are required. It is weaker in one way: it would miss a delay that merges no frames. Only the busy case's 30 ms bounds that |
+| `HeldAnswersTest`, `HeldMapsIT`, `DearRequestsIT`, `SpreadTest` and `CommandLineIT`, in ad51ccc9 | As strict or stricter, by their diffs. The last admits two jars by name |
+| `Majorities`, `KnownStops`, `Restarts` and `Pledges.describe`, [below](#open-bugs-that-the-seeds-did-not-recognise) | **Weaker, and accepted as marks of open bugs.** They excuse more stops and waits, each in a narrow state, and no loss or reordering. So those seeds pass though the system is no better. `calledOff` does not ask whether the replica was ever promoted, so it may excuse a learner too |
+| `PastBug.UNREACHABLE_NODE_TAKEN_FOR_UP` | Accepted. The fault and the required verdict are the same |
+| `RetiredLaneComesBackTest`, from six seeds to two, in 81097981 | **Changed with no row.** The assertions are the same. Its author kept the seeds that showed the bug, which this reader did not rerun |
+| `BroadcastTest` | Stricter: it also freezes the node |
+
 ## The flat producer
 
 | Test | Change | Why |

@@ -1,0 +1,37 @@
+# The check, on the new data path
+
+In 6 runs and 587,146 messages, none was lost, repeated, reordered or skipped. Every run is listed. They ran one at a time on six cores, which CI also used: the load was about 45 to 95 on 32 cores.
+
+| commit | timetable | promises broken | messages | writes over 5 s | seconds over 50 ms; and more while the machine stalled |
+| --- | --- | --- | --- | --- | --- |
+| 9f0f8698 | `named` | none | 89,982 | 0 of 72,238 | 0 of 13; 4 |
+| 9f0f8698 | `crashes` | B14 | 134,347 | 1 of 98,926 | 0 of 62; 10 |
+| 9f0f8698 | `frozen` | none | 122,044 | 0 of 96,741 | 0 of 44; 1 |
+| 9f0f8698 | `calm` | none | 68,782 | 0 of 50,911 | 0 of 67; 1 |
+| dadad85f | `disks` | none | 104,312 | 0 of 77,004 | 0 of 14; 4 |
+| dadad85f | `turns` | none | 67,679 | 0 of 51,195 | 0 of 24; 0 |
+
+- **`crashes`.** A starting producer's write waited 6.1 s in the hasty rolling restart, with 5.4 s of stalls. It was not traced, and may be [restart-beside-an-outage](bugs/restart-beside-an-outage.md). One thread of simulation, at the lowest priority, shared the cores earlier in that run.
+
+## A second reading of the testers' fixes
+
+The reader wrote none of them, and only read them. None was found to lose, repeat or reorder a message.
+
+| Fix | What was asked of it |
+| --- | --- |
+| 91f766cf, a denial by a forgotten node | Sound. It only leaves out the note of a refusal, for a node that is no longer dialled |
+| 08e20fac and ad56c528, tunnels to a new leader | Sound. Advice that is dropped with a link comes again on the next. A repeated probe does not restart the count of silence, and tunnels keep their budget |
+| 38e041c8, a retired lane | Sound. It only narrows what a parent's log reports |
+| f780b01d and 2494d2c8, `QuorumCheck` | Sound. A client that has not authenticated can start a quorum read, but each thread has one at a time |
+| ea9e0a47, `SequenceCheck` | Sound for a client that retries its oldest batch first, as the port already required. A fresh batch is above the last that was sent back, so it cannot begin a connection |
+| 217cf872, the Kafka read-back | It acknowledges only a record whose ID and fingerprint were found, and each charge has its release. See the lead about clocks below |
+
+## Leads that are left
+
+None of these has a test. The first four are another tester's.
+
+- Under 16 nodes, an idle link that has just been cut [may still delay](bugs/late-tunnel-to-a-new-leader.md#fix) a worker's tunnel to a new leader.
+- A worker whose first tunnel fails can lose its slice in the middle of a call. Either of these would put a sub-key in two calls at once.
+- A topic's quota can overshoot by one frame: 2.86 MiB were stored against a quota of 2. The manual now says so.
+- A request that is sent just before a half-close may go unanswered.
+- By reading only: `LaneSearch` looks back 10 minutes on its own node's wall clock, and compares that with the logs' timestamps. A gateway whose clock is over 10 minutes fast would skip every sealed lane, and so take an honest retry for a clone's. It would give no false acknowledgement.
