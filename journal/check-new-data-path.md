@@ -1,6 +1,6 @@
 # The check, on the new data path
 
-In 6 runs and 587,146 messages, none was lost, repeated, reordered or skipped. Every run is listed. They ran one at a time on six cores, which CI also used: the load was about 45 to 95 on 32 cores.
+In 12 runs and 1,206,967 messages, none was lost, repeated, reordered or skipped. Every run is listed. They ran one at a time on six cores, which CI also used: the load was about 45 to 95 on 32 cores.
 
 | commit | timetable | promises broken | messages | writes over 5 s | seconds over 50 ms; and more while the machine stalled |
 | --- | --- | --- | --- | --- | --- |
@@ -10,8 +10,17 @@ In 6 runs and 587,146 messages, none was lost, repeated, reordered or skipped. E
 | 9f0f8698 | `calm` | none | 68,782 | 0 of 50,911 | 0 of 67; 1 |
 | dadad85f | `disks` | none | 104,312 | 0 of 77,004 | 0 of 14; 4 |
 | dadad85f | `turns` | none | 67,679 | 0 of 51,195 | 0 of 24; 0 |
+| dadad85f | `cuts` | B17 | 137,874 | 0 of 101,647 | 1 of 89; 8 |
+| fe41a500 | `readmit` | none | 62,837 | 0 of 46,247 | 0 of 8; 3 |
+| fe41a500 | `grpc` | none | 174,302 | 0 of 145,785 | 0 of 21; 11 |
+| fe41a500 | `kafka_sale` | none | 35,912 | 0 of 35,395 | 0 of 1; 0 |
+| fe41a500 | `pledges` | B14, B16 | 140,463 | 592 of 103,694 | 1 of 11; 0 |
+| fe41a500 | `mounts` | B16 | 68,433 | 0 of 51,949 | 1 of 18; 6 |
 
 - **`crashes`.** A starting producer's write waited 6.1 s in the hasty rolling restart, with 5.4 s of stalls. It was not traced, and may be [restart-beside-an-outage](bugs/restart-beside-an-outage.md). One thread of simulation, at the lowest priority, shared the cores earlier in that run.
+- **`pledges`.** Writes waited up to 8.7 s when a node restarted beside a hung disk, until that disk came back. This step is a known case of the same open bug, and the timetable broke B14 on a54b328d too.
+- **50 ms.** One second each had a p99 of 55 ms in `cuts`, 56 ms in `pledges` and 76 ms in `mounts`, with no stall to explain it. The last two were outside any fault. None was traced.
+- fe41a500 changed the cores after the earlier runs. The other timetables were not run here.
 
 ## A second reading of the testers' fixes
 
