@@ -1,6 +1,6 @@
 # The check, on the new data path
 
-In 12 runs and 1,206,967 messages, none was lost, repeated, reordered or skipped. Every run is listed. They ran one at a time on six cores, which CI also used: the load was about 45 to 95 on 32 cores.
+In 13 runs and 1,323,773 messages, none was lost, repeated, reordered or skipped. Every run is listed. They ran one at a time on six cores, which CI also used: the load was about 45 to 95 on 32 cores.
 
 | commit | timetable | promises broken | messages | writes over 5 s | seconds over 50 ms; and more while the machine stalled |
 | --- | --- | --- | --- | --- | --- |
@@ -16,10 +16,12 @@ In 12 runs and 1,206,967 messages, none was lost, repeated, reordered or skipped
 | fe41a500 | `kafka_sale` | none | 35,912 | 0 of 35,395 | 0 of 1; 0 |
 | fe41a500 | `pledges` | B14, B16 | 140,463 | 592 of 103,694 | 1 of 11; 0 |
 | fe41a500 | `mounts` | B16 | 68,433 | 0 of 51,949 | 1 of 18; 6 |
+| fe41a500 | `kafka` | B14 | 116,806 | 2,072 of 91,639 | 0 of 20; 1 |
 
 - **`crashes`.** A starting producer's write waited 6.1 s in the hasty rolling restart, with 5.4 s of stalls. It was not traced, and may be [restart-beside-an-outage](bugs/restart-beside-an-outage.md). One thread of simulation, at the lowest priority, shared the cores earlier in that run.
 - **`pledges`.** Writes waited up to 8.7 s when a node restarted beside a hung disk, until that disk came back. This step is a known case of the same open bug, and the timetable broke B14 on a54b328d too.
 - **50 ms.** One second each had a p99 of 55 ms in `cuts`, 56 ms in `pledges` and 76 ms in `mounts`, with no stall to explain it. The last two were outside any fault. None was traced.
+- **`kafka`.** A send of kcat waited 33.6 s, across three faults, with 12.1 s of stalls. Another waited 10.8 s after one freeze. See [frozen-kafka-gateway](bugs/frozen-kafka-gateway.md).
 - fe41a500 changed the cores after the earlier runs. The other timetables were not run here.
 
 ## A second reading of the testers' fixes

@@ -11,6 +11,9 @@ With its timeouts at 1 s, one of kcat's sends waited 5.008 s when its gateway fr
 A later run had [the read-back](cloned-kafka-producer.md), and four cores of a busy machine. In it 1,174 of kcat's sends waited over 5 s: up to 13.0 and 12.5 s after two freezes, and 7.7 and 6.1 s after two kills. The machine stalled for 1.7 to 3.2 s of each. The Java client waited at most 2.5 s.
 Those waits were not traced. They seem to be kcat's way back to a node, and not searches: the late records reached workers only as they were acknowledged, and no Produce request timed out at a node that was running.
 
+On fe41a500, at a load of about 80 on 32 cores, 2,072 sends waited over 5 s. One of kcat's waited 33.6 s, across two freezes and a kill, with 12.1 s of stalls. It was stored only at the end, though every node was up for 4 to 7 s after each fault.
+kcat's log shows one Produce timeout in that time, at the frozen node, and no node logged a failed search. The cause was not found.
+
 ## Cause
 
 A Kafka client leaves a silent node only at its own timeouts, and may meet several in turn. kcat's log shows 1.5 s for its batch, and then 1 s for its metadata, which it had asked of the same node.
