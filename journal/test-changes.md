@@ -1047,3 +1047,22 @@ A second reader finds it as strict: the wait is in the set-up, before any messag
 The assertion is now in `HangUpTest`, with the same request and count, where no node answers and the clock stands still. That test also requires that 8 MiB stay charged after one hang-up, and that all is released once the lookups end. It fails without `TopicWriter`'s charge.
 The same load still meets a real node in `KafkaBadInputIT.aClientThatStartsLookupsAndHangsUpStopsNoOther`, which no longer requires a refusal.
 A second reader accepts it. The old refusal was a race, the new test asks for more, and an honest client must still be served after the real load.
+
+## A reading of the wider excuses and the large maps
+
+The reader, a model, wrote none of these changes. It read their diffs from d196642b to fe41a500, and ran nothing.
+
+| Change | Verdict |
+| --- | --- |
+| `Majorities.calledOff` | **A little wider than its bug, and not mended.** It does not check that the unlisted replica was ever promoted. So a learner that is called off, and waits after a restart, excuses a log under repair whose two sound voters should elect a leader. It should require that a replica's own log lists the fourth as a voter. Only the excused case has a test |
+| `KnownStops.lacksAnUninformedFounder` | Accepted. An open bug must explain the controller's stop, and the log must still recover. A replica on the destroyed node also counts as lacking, so the real condition is that no directory has the log |
+| `KnownStops.awaitsUnreadable` | Accepted: only the open bug. The founder must be in term 0, and wait only for a disk that a fault has made unreadable |
+| `Restarts`, for twins | Accepted. A replaced twin counts as an earlier process already did, and only for the awaited node's log |
+| `Pledges.describe` | Accepted. `Bonds` itself still requires a due pledge and a controller with no majority, so the product cannot excuse itself |
+| `PastBug.UNREACHABLE_NODE_TAKEN_FOR_UP` | As strict. The fault and the invariants are the same, and the mutant removes only the guard that hid its bug |
+| `HeldAnswersTest` | As strict: 2,016 lanes for 2,000, and it still requires an answer of over 10,000 bytes |
+| `HeldMapsIT`, `DearRequestsIT` | As strict. The calls and limits are the same, the lanes are no fewer, and they cannot merge. Neither asserts its map's size, so both could silently lose their load again |
+| `SpreadTest` | As strict. The brokers' counters must account for half of the messages, and the pattern leaves out the histogram's sum |
+| `CommandLineIT` | As strict, but for the two named jars that the product now needs |
+
+None of the five excuses gained a planted violation. The reading of `Fence.withholdIfAStrangerToAll` is [on its bug's page](bugs/empty-disk-is-a-stranger.md#cost).
