@@ -1,6 +1,6 @@
 # The baseline
 `baseline` is the commit `d426f7d0758d6df559ed8c4f545568a8926d22b8`: Braid before tuning. We ran `flash-sale` on it and on `147ff17`
-in turn, on [one quiet machine](../docs/performance.md#the-machine) whose memory had been touched first. All six runs finished, and were safe.
+in turn, on [one quiet machine](runs-round-one.md#the-machine) whose memory had been touched first. All six runs finished, and were safe.
 
 | seeds 1, 2, 3 | `baseline` | `147ff17` |
 | --- | --- | --- |

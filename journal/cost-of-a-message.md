@@ -4,7 +4,7 @@
 safe, but seconds late. Brokers, generators and workers share that machine.
 
 All figures are from a shortened sale (5 s at the peak), each checked by the checker. Except where a range is given they are
-single runs, made to choose a direction; [performance](../docs/performance.md) has the full workloads.
+single runs, made to choose a direction; [round one](runs-round-one.md) has the full workloads.
 
 **Where the time went.** At the peak the run used 24 of 32 cores: producers' threads 10 (half in the kernel), the nodes' I/O
 threads 6, their loops 2.8, generators 2.4, syncs 1.3, workers 1.2. The profiles were flat, with no method above 7% but one of

@@ -1,6 +1,6 @@
 # The measured runs
 
-The story behind [Performance](../docs/performance.md). [runs.txt](../docs/performance/runs.txt) has every run's figures.
+The story behind [the runs of round one](runs-round-one.md). [runs.txt](../docs/performance/runs.txt) has every run's figures.
 A run is named by its VM and its turn there: H2 was the second on H. Each VM was fresh, and we did not touch its memory first.
 
 | VM | commit | runs | crowded |
@@ -41,7 +41,7 @@ The other workloads, and `baseline`, could be tried only on a machine that was l
 Every run that reached its check was safe. Starved like that, Braid also splits dozens of lanes to no purpose.
 
 ## The last code
-[The table](../docs/performance.md#every-workload-against-the-baseline) is of one machine, between 06:09 and 08:28 on one day. Each pair ran in turn, but for
+[The table](runs-round-one.md#every-workload-against-the-baseline) is of one machine, between 06:09 and 08:28 on one day. Each pair ran in turn, but for
 `slow-drain` and `stale-producers`, whose baselines ran nearly two hours later. The baseline ran with its own runner, on today's files.
 On the fault workloads it is as brief as the last code, and its ordinary second is quicker: about 4 ms against 6, which is probably the price of commits 4 ms apart.
 

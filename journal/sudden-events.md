@@ -22,7 +22,7 @@ Methods thrown away in a cliff's first second went from 38 log lines to none in 
 
 ## The numbers
 Single runs of shortened workloads, made to choose a direction. *Waited* is how long the VM's CPUs waited for their host, which moves the number
-more than most of the changes do. [Performance](../docs/performance.md) has five seeds of the whole workloads.
+more than most of the changes do. [Round one](runs-round-one.md) has five seeds of the whole workloads.
 
 | `cliff` | the number, ms | waited, s |
 | --- | ---: | ---: |
