@@ -24,7 +24,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Nodes that cannot reach each other](reachability.md)
 - [Stopping for small reasons](small-reasons.md): a blocked log, a quota, open files and names
 - [What the budgets and the new guards cost](cost-of-budgets.md)
-- [The data path: frames, and who owns a buffer](data-path.md)
+- [The data path: frames, and who owns a buffer](data-path.md), and its targets beside every run
 - [Batch frames, and a node's cost for each message](batch-frames.md)
 - [Runs at full size](full-size-runs.md)
 - [The loop works its own sockets](loop-sockets.md)

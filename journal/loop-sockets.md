@@ -48,7 +48,7 @@ So a node's turns are now at most 1 ms, and a quarter of that while it works for
 
 **The shorter naps mended the median, and not the tail.** On a third VM, with the new producer, the median was 9.3 and 9.5 ms, but the number was 103 and 102, and the brokers took 32 to 33 µs at the peak where they had taken 29 to 31.
 Quicker commits probably mean more entries, and so more syncs and packets. With the new broker and its slower pace the number was 43, 48 and 50, which is still worse than before this change.
-Nobody has timed the two lengths of nap in turn: the second argument in `Pace.ofNode` chooses. Nor has the sale been run with TLS again.
+The second argument in `Pace.ofNode` chooses the length, and [a trial of both](data-path.md#the-length-of-a-loaded-nodes-turn) decided nothing. With TLS the sale [is still worse](bugs/slow-sale-with-tls.md).
 
 ### Other sizes, with the final pace
 

@@ -1,0 +1,28 @@
+# slow-sale-with-tls
+
+- Status: open
+- Class: Delays
+- Found by: timing c97727c5 in turn with 5e4459dc
+
+## How it showed
+
+In `flash-sale` with TLS, other keys' p99 in their worst second was 140 ms, where 5e4459dc gave 55. It was over 50 ms in 19 seconds of 35, against 3.
+That is [one pair of runs](../data-path.md#every-run) on a calm host, and both were safe. An earlier pair of shortened sales gave 165 ms against 63.
+
+## Cause
+
+Since [the loop works its own sockets](../loop-sockets.md), it also decrypts what clients send. A packet's read costs it about 6.5 µs with TLS, and 3.5 without.
+In shortened sales the busiest loop was 87% busy with TLS, and about 72% without. We infer that the tail is that loop's queue.
+
+## Fix
+
+None. Other threads already encrypt and write large turns, which brought 336 ms down to 165. [One connection for each producer](../relays.md#one-connection-while-a-key-is-split) made it worse.
+[A trial of longer turns](../data-path.md#the-length-of-a-loaded-nodes-turn) met a crowded host, and decided nothing. Several loops in a node have not been built.
+
+## Cost
+
+None yet.
+
+## Test
+
+Cannot be tested: speed is shown only in a benchmark. Run `BENCH_TLS=/tmp/keys ./braid bench run workloads/flash-sale.yaml --seed 201` on 32 quiet cores.
