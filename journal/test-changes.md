@@ -1066,3 +1066,7 @@ The reader, a model, wrote none of these changes. It read their diffs from d1966
 | `CommandLineIT` | As strict, but for the two named jars that the product now needs |
 
 None of the five excuses gained a planted violation. The reading of `Fence.withholdIfAStrangerToAll` is [on its bug's page](bugs/empty-disk-is-a-stranger.md#cost).
+
+## A hello from a later release
+
+`BadInputIT` expected `UNSUPPORTED_VERSION` for a hello of version 99. A later client is now welcomed at the cluster's version, so that test sends version 5, and expects the same goodbye.

@@ -113,6 +113,12 @@ public interface Admin extends AutoCloseable {
   void drainNode(int node, boolean draining);
 
   /**
+   * Ends a rolling upgrade: nodes may store and send this format, and none can go back to a release
+   * that lacks it. It fails unless every node is running and has it.
+   */
+  void raiseFormat(int format);
+
+  /**
    * Swears that the disk of the node at this address is not an old copy. A false oath can lose
    * messages.
    */

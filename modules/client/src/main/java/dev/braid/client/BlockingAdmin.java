@@ -197,6 +197,11 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void raiseFormat(int format) {
+    call(new Operation.RaiseFormat(format), Result.Done.class);
+  }
+
+  @Override
   public void vouch(Address node, String reason) {
     vouchAt(node, new Operation.Vouch(0, Ids.NO_NODE, reason));
   }

@@ -1,5 +1,6 @@
 package dev.braid.log;
 
+import dev.braid.protocol.codec.ClusterFormat;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
@@ -18,7 +19,8 @@ public record ReplicaContext(
     Marks marks,
     IntFunction<String> machineOf,
     Transport transport,
-    Epochs epochs) {
+    Epochs epochs,
+    ClusterFormat format) {
   /** Carries a message to another replica, with the sender's {@linkplain Epochs epoch}. */
   public interface Transport {
     void send(ReplicaId to, long epoch, LogMessage message);
@@ -32,11 +34,17 @@ public record ReplicaContext(
       Marks marks,
       IntFunction<String> machineOf,
       Transport transport) {
-    this(log, self, host, settings, marks, machineOf, transport, new Epochs());
+    this(log, self, host, settings, marks, machineOf, transport, new Epochs(), new ClusterFormat());
   }
 
   public ReplicaContext sendingBy(Transport other) {
-    return new ReplicaContext(log, self, host, settings, marks, machineOf, other, epochs);
+    return new ReplicaContext(log, self, host, settings, marks, machineOf, other, epochs, format);
+  }
+
+  /** The same, in the format that it shares with the rest of its node. */
+  public ReplicaContext in(ClusterFormat shared) {
+    return new ReplicaContext(
+        log, self, host, settings, marks, machineOf, transport, epochs, shared);
   }
 
   public Loop loop() {

@@ -1,8 +1,11 @@
 package dev.braid.protocol;
 
+import dev.braid.protocol.codec.Format;
+
 /** The limits that both ends of a connection must agree on. */
 public final class Limits {
-  public static final int PROTOCOL_VERSION = 6;
+  /** The newest that this release speaks. */
+  public static final int PROTOCOL_VERSION = Format.CURRENT + Format.VERSION_OFFSET;
 
   /** A message's key, sub-key, headers and value together. */
   public static final int MESSAGE_BYTES = 1 << 20;

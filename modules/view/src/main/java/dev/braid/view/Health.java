@@ -203,6 +203,13 @@ public record Health(
 
   private static List<String> notes(Snapshot now) {
     List<String> notes = new ArrayList<>(notices(now, false));
+    if (now.reports.size() == now.view.nodes().size()
+        && !now.reports.isEmpty()
+        && now.reports.stream()
+            .allMatch(it -> it.version().newestFormat() > it.version().format())) {
+      notes.add(
+          "Every node has a newer format than is in use: see 'braid cluster upgrade --help'.");
+    }
     int fewest =
         now.view.logs().stream().mapToInt(log -> log.wanted().size()).min().orElse(FULL_REPLICAS);
     if (fewest == 1) {

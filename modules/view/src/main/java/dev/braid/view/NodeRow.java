@@ -4,6 +4,7 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.NodeReport.OfLane;
 import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.NodeVersion;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,7 +20,8 @@ public record NodeRow(
     List<Integer> leads,
     Double messagesPerSecond,
     Long storedBytes,
-    Long freeBytes) {
+    Long freeBytes,
+    NodeVersion version) {
 
   /** A drained node is out of service, whether it runs or not. */
   public enum State {
@@ -52,7 +54,8 @@ public record NodeRow(
         report
             .map(it -> it.replicas().stream().mapToLong(OfReplica::storedBytes).sum())
             .orElse(null),
-        report.map(NodeReport::freeDiskBytes).orElse(null));
+        report.map(NodeReport::freeDiskBytes).orElse(null),
+        report.map(NodeReport::version).orElse(null));
   }
 
   static String table(List<NodeRow> nodes) {
@@ -66,6 +69,8 @@ public record NodeRow(
         .right("MSG/S", node -> Units.number(node.messagesPerSecond))
         .right("STORED", node -> Units.bytes(node.storedBytes))
         .right("FREE", node -> Units.bytes(node.freeBytes))
+        .left("VERSION", node -> node.version == null ? null : node.version.release())
+        .right("FORMAT", node -> node.version == null ? null : node.version.format())
         .toString();
   }
 

@@ -81,7 +81,8 @@ public final class Snapshot {
     }
   }
 
-  private static Snapshot takeWithReports(Admin admin) {
+  /** The same, but it throws for one who may see no reports. */
+  public static Snapshot takeWithReports(Admin admin) {
     ClusterView view = admin.cachedCluster();
     Snapshot copy = new Snapshot(view, admin.inspect(view), true);
     if (copy.leader(Ids.CONTROLLER_LOG).isEmpty()) {

@@ -1,6 +1,7 @@
 package dev.braid.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
@@ -15,6 +16,7 @@ import dev.braid.protocol.model.NodeReport.OfLane;
 import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.NodeVersion;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Seal;
@@ -22,12 +24,14 @@ import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Lane 10001 splits into 20001 and 30001, which merge into 40001. */
 class ViewsTest {
   private static final TopicInfo TOPIC = new TopicInfo(1, "pay", 1, TopicSettings.DEFAULT, 0);
   private static final GroupInfo GROUP = new GroupInfo(7, 1, "ledger", GroupSettings.DEFAULT);
+  private static final NodeVersion VERSION = new NodeVersion("0.2.0 (0badcafe)", 4, 5);
   private static final LaneInfo ROOT = lane(10_001, Range.ALL, 0);
   private static final LaneInfo LEFT = lane(20_001, Range.ALL.part(0, 2), 1, 10_001L);
   private static final LaneInfo RIGHT = lane(30_001, Range.ALL.part(1, 2), 1, 10_001L);
@@ -89,7 +93,7 @@ class ViewsTest {
     NodeReport empty =
         new NodeReport(
             3, 0, 0, 1L << 40, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of(),
-            List.of());
+            List.of(), VERSION);
 
     for (NodeReport third : List.of(empty, report(3, Role.FOLLOWER, 0))) {
       Health health = Health.of(new Snapshot(view(3), List.of(leader, second, third)));
@@ -106,6 +110,48 @@ class ViewsTest {
     assertThat(health.expecting(1).status()).isEqualTo(Health.Status.HEALTHY);
     assertThat(health.expecting(2).status()).isEqualTo(Health.Status.DEGRADED);
     assertThat(health.expecting(2).text()).contains("node 2 is not running");
+  }
+
+  @Test
+  void healthListsVersionsAndSaysWhenTheFormatCanBeRaised() {
+    List<NodeReport> one = List.of(report(1, Role.LEADER, 1, 1));
+    assertThat(Health.of(new Snapshot(view(1), one)).text())
+        .contains("0.2.0 (0badcafe)", "cluster upgrade");
+    assertThat(Health.of(new Snapshot(view(3), one)).text()).doesNotContain("cluster upgrade");
+  }
+
+  @Test
+  void oneNodeOfThreeCanStopButNotTwo() {
+    Snapshot now = withThird(report(3, Role.FOLLOWER, 1));
+    assertThat(StopCheck.of(now, List.of("1")).canStop()).isTrue();
+    assertThat(StopCheck.of(now, List.of("n:2", "2")).text()).endsWith("without node 2.");
+    assertThat(StopCheck.of(now, List.of("2", "3")).reasons())
+        .containsExactly("log 1 would lose its majority");
+    assertThatThrownBy(() -> StopCheck.of(now, List.of("4"))).hasMessage("there is no node 4");
+  }
+
+  @Test
+  void onlyTheNodeThatIsOutCanStop() {
+    for (Snapshot now :
+        List.of(
+            withThird(),
+            withThird(report(3, Role.CATCHING_UP, 1)),
+            withThird(report(3, Role.FOLLOWER, 0)))) {
+      assertThat(StopCheck.of(now, List.of("3")).canStop()).isTrue();
+      assertThat(StopCheck.of(now, List.of("2")).text()).contains("No.", "depend on nodes [3]");
+    }
+  }
+
+  @Test
+  void noNodeCanStopOnTheWordOfNoLeader() {
+    assertThat(StopCheck.of(new Snapshot(view(3), List.of()), List.of("1")).reasons())
+        .containsExactly("log 1 has no leader");
+  }
+
+  private static Snapshot withThird(NodeReport... third) {
+    Stream<NodeReport> two =
+        Stream.of(report(1, Role.LEADER, 1, 1, 2, 3), report(2, Role.FOLLOWER, 1));
+    return new Snapshot(view(3), Stream.concat(two, Stream.of(third)).toList());
   }
 
   @Test
@@ -160,7 +206,8 @@ class ViewsTest {
         List.of(),
         List.of(),
         List.of(),
-        List.of());
+        List.of(),
+        VERSION);
   }
 
   private static OfLane activity(LaneInfo lane, long lag, Long... waitingFor) {

@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.ArgumentsSource;
 /** What a node reads from its disk. Targets add the checksums, which a fuzzer would never guess. */
 class DiskFuzzTest {
   private static final int LOG = 7;
-  private static final byte[] GENESIS = Checkpoint.genesis(List.of(new ReplicaId(1, 0))).encode();
+  private static final byte[] GENESIS =
+      Checkpoint.genesis(List.of(new ReplicaId(1, 0))).encode(Format.CURRENT);
   private static final Codec<Change> CHANGE = Codec.of(Change.class);
 
   @ArgumentsSource(Corpus.class)
@@ -73,7 +74,7 @@ class DiskFuzzTest {
       return;
     }
     if (found != null) {
-      assertThat(Checkpoint.decode(found.encode())).isPresent();
+      assertThat(Checkpoint.decode(found.encode(Format.CURRENT))).isPresent();
     }
   }
 

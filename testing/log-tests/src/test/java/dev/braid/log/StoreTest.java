@@ -12,6 +12,7 @@ import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Recovery;
 import dev.braid.protocol.codec.Checksum;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.port.Files;
@@ -90,11 +91,11 @@ class StoreTest {
   /** It had no secret, which comes last. */
   @Test
   void aCheckpointOfTheVersionBeforeIsRead() {
-    byte[] now = Checkpoint.genesis(List.of()).encode();
+    byte[] now = Checkpoint.genesis(List.of()).encode(Format.CURRENT);
     byte[] before = HexFormat.of().parseHex("00000000" + "02" + "0000" + "02" + "0000000000");
 
     assertThat(Checkpoint.decode(Checksum.stamp(before)))
-        .hasValueSatisfying(it -> assertThat(it.encode()).isEqualTo(now));
+        .hasValueSatisfying(it -> assertThat(it.encode(Format.CURRENT)).isEqualTo(now));
   }
 
   /** An earlier version could commit one. */

@@ -10,6 +10,7 @@ import dev.braid.log.Arbitration;
 import dev.braid.log.Epochs;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
@@ -110,7 +111,8 @@ class ControllerEntryTest {
             real.led(),
             real.loads(),
             real.adopted(),
-            real.controllerEpochs());
+            real.controllerEpochs(),
+            Format.CURRENT);
     controller.broker().onFrame(line, PeerMessage.CODEC.encode(large));
     controller.broker().onClosed(line);
     world.runFor(2 * SECOND);

@@ -8,6 +8,7 @@ import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicSettings;
@@ -123,7 +124,7 @@ class HoleTest {
     node.machine().kill();
     node.machine().boot();
     Folder folder = folderOn(node);
-    SmallFile.replace(folder, Checkpoint.FILE, whole.withSegments(rest).encode());
+    SmallFile.replace(folder, Checkpoint.FILE, whole.withSegments(rest).encode(Format.CURRENT));
     folder.sync(node.machine()::kill);
     world.runFor(100 * MILLISECOND);
     node.start();

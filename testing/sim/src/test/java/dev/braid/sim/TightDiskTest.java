@@ -9,6 +9,7 @@ import dev.braid.log.LogSettings;
 import dev.braid.log.Segment;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
@@ -221,7 +222,7 @@ class TightDiskTest {
     Checkpoint whole =
         ((Files) folder).readAll(Checkpoint.FILE).flatMap(Checkpoint::decode).orElseThrow();
     List<Segment> rest = whole.segments().subList(1, whole.segments().size());
-    SmallFile.replace(folder, Checkpoint.FILE, whole.withSegments(rest).encode());
+    SmallFile.replace(folder, Checkpoint.FILE, whole.withSegments(rest).encode(Format.CURRENT));
   }
 
   private void start(LogSettings log, Tuning tuning) {

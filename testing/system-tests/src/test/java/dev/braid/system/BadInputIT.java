@@ -186,7 +186,7 @@ class BadInputIT {
     }
     expectGoodbye(node, Problem.Code.MALFORMED, wire -> wire.frame(call));
     expectGoodbye(
-        node, Problem.Code.UNSUPPORTED_VERSION, wire -> wire.send(new Request.Hello(99, 0, 0, "")));
+        node, Problem.Code.UNSUPPORTED_VERSION, wire -> wire.send(new Request.Hello(5, 0, 0, "")));
     try (Wire truncated = new Wire(node)) {
       truncated.greet();
       truncated.claim(call.length + 1, call);

@@ -202,7 +202,8 @@ class CommandLineIT {
         // The Kafka port needs the clients' message classes, but not the benchmark's broker.
         .isDirectoryNotContaining("regex:.*/(?!(braid-kafka|kafka-clients)-\\d)[^/]*kafka[^/]*");
     assertThat(braid.folder.resolve("braid.service")).content().contains("braid server");
-    assertThat(braid.text("--version")).matches("braid \\d.*\n");
+    assertThat(braid.text("--version"))
+        .matches("braid \\d\\S* \\((.*[0-9a-f]{8}.*|commit unknown)\\)\n");
     assertThat(braid.text("completion")).contains("complete -F", "--retention");
     assertThat(braid.fail(2, "bench", "")).contains("sources");
     assertThat(braid.fail(2, "topic craete", "")).contains("Did you mean");

@@ -1,6 +1,7 @@
 package dev.braid.broker.cluster;
 
 import dev.braid.log.Arbitration;
+import dev.braid.protocol.codec.ClusterFormat;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
@@ -80,6 +81,7 @@ public final class ClusterMetadata {
   private final RecentChanges recent = new RecentChanges();
   private final History history = new History();
   private final LastChanges lastChanges = new LastChanges();
+  private final ClusterFormat format = new ClusterFormat();
   private Change.Founded founding = new Change.Founded(0, 0, 0);
   private long version;
   private long catalogVersion;
@@ -139,6 +141,11 @@ public final class ClusterMetadata {
         departures(),
         unconfirmed(),
         view());
+  }
+
+  /** It is in no image: the file or frame that holds one is in this format. */
+  public ClusterFormat format() {
+    return format;
   }
 
   public History history() {
@@ -235,6 +242,7 @@ public final class ClusterMetadata {
     lastChanges.note(change, this, version);
     switch (change) {
       case Change.Founded founded -> founding = founded;
+      case Change.FormatRaised raised -> format.raiseTo(raised.format());
       case Change.Recovered recovered -> restore(recovered.image());
       case Change.TermBegun begun -> history.onTermBegun(version, begun.nonce());
       case Change.NodeChanged changed -> {

@@ -3,6 +3,7 @@ package dev.braid.broker.cluster;
 import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.Tuning;
 import dev.braid.log.Marks;
+import dev.braid.protocol.codec.ClusterFormat;
 import dev.braid.protocol.port.BufferLimits;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Disk;
@@ -25,6 +26,10 @@ public record NodeContext(
 
   public int id() {
     return settings.self().id();
+  }
+
+  public ClusterFormat format() {
+    return metadata.format();
   }
 
   public Tuning tuning() {

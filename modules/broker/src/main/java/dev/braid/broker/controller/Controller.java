@@ -15,6 +15,8 @@ import dev.braid.log.store.Archive;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.AddedLater;
 import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.ClusterFormat;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
@@ -75,9 +77,13 @@ public final class Controller implements StateMachine {
     return empty;
   }
 
-  static byte[] encode(
-      List<Change> changes, List<Receipts.Receipt> receipts, List<Epochs.Latest> epochs) {
-    return CHANGES.encode(new Changes(changes, receipts, epochs));
+  static ByteWriter encode(
+      List<Change> changes,
+      List<Receipts.Receipt> receipts,
+      List<Epochs.Latest> epochs,
+      ClusterFormat format) {
+    return ByteWriter.holding(
+        CHANGES.in(format.get()).encode(new Changes(changes, receipts, epochs)));
   }
 
   public Replica replica() {
@@ -172,6 +178,7 @@ public final class Controller implements StateMachine {
                 new ByteReader(frame, Entry.HEADER_BYTES, frame.length - Entry.HEADER_BYTES));
     appliedTerm = entry.point().term();
     changes.list.forEach(metadata::apply);
+    node.format().raiseTo(metadata.format().get());
     changes.receipts.forEach(receipts::add);
     restarts.onApplied(changes.epochs);
     readReplies.onApplied();
@@ -183,13 +190,15 @@ public final class Controller implements StateMachine {
   @Override
   public Archive.Snapshot snapshot(int segment) {
     return new Archive.Snapshot(
-        IMAGE.encode(
-            new Image(
-                metadata.image(),
-                receipts.all(),
-                metadata.history().terms(),
-                metadata.arbitrations().all(),
-                metadata.lastChanges().image())),
+        IMAGE
+            .in(node.format().get())
+            .encode(
+                new Image(
+                    metadata.image(),
+                    receipts.all(),
+                    metadata.history().terms(),
+                    metadata.arbitrations().all(),
+                    metadata.lastChanges().image())),
         List.of(),
         earlier -> false);
   }

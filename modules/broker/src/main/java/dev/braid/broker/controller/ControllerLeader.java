@@ -10,7 +10,6 @@ import dev.braid.broker.cluster.Tenant;
 import dev.braid.log.Arbitration;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Entry;
-import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
@@ -228,8 +227,7 @@ final class ControllerLeader {
     }
     behindANode = highestCatalogVersion > metadata.catalogVersion();
     if (behindANode) {
-      replica.propose(
-          ByteWriter.holding(Controller.encode(List.of(), List.of(), restarts.recorded())));
+      replica.propose(Controller.encode(List.of(), List.of(), restarts.recorded(), node.format()));
       return;
     }
     Restarts.Verdict verdict = restarts.judge(replica, node.nanos());
@@ -247,6 +245,7 @@ final class ControllerLeader {
               founders.size(),
               Math.max(founders.size(), node.settings().formatNodes())));
       changes.add(new Change.LogPlaced(Ids.CONTROLLER_LOG, founders));
+      changes.addAll(FormatUpgrade.ofFounding());
     } else if (lost.isPresent()) {
       changes.addAll(recovery(lost.get()));
     } else if (node.nanos() >= reviewAt) {
@@ -272,7 +271,7 @@ final class ControllerLeader {
     news.addAll(epochNews);
     epochNews.clear();
     if (!changes.isEmpty() || !answers.isEmpty() || !news.isEmpty() || !restarts.isRecorded()) {
-      replica.propose(ByteWriter.holding(Controller.encode(changes, outcomes, restarts.current())));
+      replica.propose(Controller.encode(changes, outcomes, restarts.current(), node.format()));
     }
   }
 
@@ -336,8 +335,10 @@ final class ControllerLeader {
       return new Decisions.Decision(List.of(), instead.get());
     }
     var wanted =
-        new Decisions(metadata, asked.start, asked.tenant, node.clock().millis())
-            .decide(asked.operation);
+        asked.operation instanceof Operation.RaiseFormat(int format)
+            ? new FormatUpgrade(node, metadata, liveness).decide(format)
+            : new Decisions(metadata, asked.start, asked.tenant, node.clock().millis())
+                .decide(asked.operation);
     var decision = lostChanges.permit(wanted);
     asked
         .ticket

@@ -35,6 +35,7 @@ final class Liveness {
     NodeInfo info;
     long incarnation;
     boolean answered;
+    int newestFormat;
     long firstHeardAt;
     long heardAt;
     long version = -1;
@@ -71,6 +72,7 @@ final class Liveness {
     last.info = node;
     last.incarnation = incarnation;
     last.answered = heartbeat.answered();
+    last.newestFormat = heartbeat.newestFormat();
     last.heardAt = now;
     last.followed = heartbeat.version();
     last.version = metadata.version();
@@ -154,6 +156,13 @@ final class Liveness {
   /** Whether its heartbeats arrive, be it up or not. */
   boolean isHeard(int node, long now) {
     return heard.containsKey(node) && isAlive(heard.get(node), now);
+  }
+
+  /** The newest format of each node whose heartbeats arrive, be it listed or not. */
+  Map<Integer, Integer> newestFormats(long now) {
+    return heard.values().stream()
+        .filter(it -> isAlive(it, now))
+        .collect(Collectors.toMap(it -> it.info.id(), it -> it.newestFormat));
   }
 
   /** The nodes that hear the controller, and have missed no heartbeat, in ascending order. */

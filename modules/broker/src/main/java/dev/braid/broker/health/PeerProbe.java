@@ -95,7 +95,7 @@ final class PeerProbe implements Connection.Listener {
     } else {
       int echoBytes = askedForLarge ? paddingBytes : 0;
       byte[] padding = new byte[echoBytes == PeerMessage.Ping.MOST_BYTES ? echoBytes : 0];
-      connection.send(PeerMessage.CODEC.encode(new PeerMessage.Ping(echoBytes, padding)));
+      connection.send(node.peers().encode(new PeerMessage.Ping(echoBytes, padding)));
     }
   }
 

@@ -27,8 +27,8 @@ public final class Baselines {
     }
   }
 
-  void write(ByteWriter out) {
-    IMAGE.write(out, new Image(List.copyOf(byTopic.values())));
+  void write(ByteWriter out, int format) {
+    IMAGE.in(format).write(out, new Image(List.copyOf(byTopic.values())));
   }
 
   void apply(Command.Baseline baseline) {

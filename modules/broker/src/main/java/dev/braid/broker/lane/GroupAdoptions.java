@@ -28,10 +28,13 @@ final class GroupAdoptions {
     }
   }
 
-  void write(ByteWriter out) {
-    IMAGE.write(
-        out,
-        new Image(uptimes.keySet().stream().map(it -> new Adoption(it, uptimeOf(it))).toList()));
+  void write(ByteWriter out, int format) {
+    IMAGE
+        .in(format)
+        .write(
+            out,
+            new Image(
+                uptimes.keySet().stream().map(it -> new Adoption(it, uptimeOf(it))).toList()));
   }
 
   /** Groups with IDs up to {@code knownId} were adopted earlier. */

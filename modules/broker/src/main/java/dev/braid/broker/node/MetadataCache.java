@@ -12,15 +12,13 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Broadcast;
 import dev.braid.broker.controller.Controller;
 import dev.braid.log.replica.Replica;
-import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
-import dev.braid.protocol.port.Folder;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -50,7 +48,7 @@ public final class MetadataCache {
   private final NodeContext node;
   private final ClusterMetadata metadata;
   private final Fence fence;
-  private final Folder folder;
+  private final NodeFolder folder;
   private final CatalogGate gate;
   private final Offers offers;
   final SplitNews splits;
@@ -71,33 +69,24 @@ public final class MetadataCache {
   /** The disk's incarnation. The {@link Fence} uses it once it has been saved. */
   private long incarnation;
 
-  /** What the {@link ClusterIdFile} says; or 0. */
-  private long declaredId;
-
   public MetadataCache(NodeContext node) {
     this.node = node;
     this.metadata = node.metadata();
     this.fence = node.peers().fence();
-    this.folder = node.disk().open(SavedMetadata.FOLDER);
+    this.folder = new NodeFolder(node);
     this.gate = new CatalogGate(metadata);
     this.offers = new Offers(node, this::isAnswered);
     this.splits = new SplitNews(node);
     this.startedAt = node.nanos();
   }
 
-  private record OnDisk(Optional<MetadataFile.Found<SavedMetadata>> found, long declaredId) {}
-
   public void start(Replicas hosted, Runnable started) {
     folder.read(
-        files -> new OnDisk(SavedMetadata.find(files), ClusterIdFile.read(files)),
-        onDisk -> {
+        saved -> {
           replicas = hosted;
-          declaredId = onDisk.declaredId;
-          fence.keepClusterId(declaredId);
-          Optional<SavedMetadata> saved = onDisk.found.map(MetadataFile.Found::value);
           saved.ifPresent(this::load);
           savedVersion = metadata.version();
-          SmallFile.discardDraft(folder, SavedMetadata.FILE);
+          folder.discardDraft();
           Runnable open =
               () -> {
                 replicas.start();
@@ -107,7 +96,7 @@ public final class MetadataCache {
           if (saved.isEmpty()) {
             incarnation = Fence.incarnationAbove(0, node.host().random());
           }
-          if (onDisk.found.filter(MetadataFile.Found::isCurrent).isPresent()
+          if (folder.isInClusterFormat()
               && saved.orElseThrow().image().view().clusterId() == metadata.clusterId()) {
             open.run();
           } else {
@@ -204,7 +193,7 @@ public final class MetadataCache {
   }
 
   /**
-   * Whether the cluster's ID, a catalog, the controller's restart, a fence or this disk's
+   * Whether the cluster's ID or format, a catalog, the controller's restart, a fence or this disk's
    * incarnation has yet to be saved.
    */
   private boolean mustSave() {
@@ -212,16 +201,12 @@ public final class MetadataCache {
         || metadata.catalogVersion() > savedVersion
         || metadata.lastChanges().restarted() > savedVersion
         || fence.hasUnsavedFence()
+        || !folder.isInClusterFormat()
         || replicas.folders().hasUnsaved()
         || fence.incarnation() != incarnation;
   }
 
   private void save(Runnable then) {
-    if (metadata.clusterId() != metadata.founding().clusterId()
-        && metadata.clusterId() != declaredId) {
-      declaredId = metadata.clusterId();
-      new ClusterIdFile(declaredId).write(folder);
-    }
     var saved =
         new SavedMetadata(
             node.id(),
@@ -236,8 +221,8 @@ public final class MetadataCache {
     History.Point catalog = metadata.catalogPoint();
     saving = true;
     savedVersion = metadata.version();
-    saved.write(folder);
-    folder.sync(
+    folder.save(
+        saved,
         () -> {
           saving = false;
           saveAt = node.nanos() + SAVE_NANOS;
@@ -317,7 +302,8 @@ public final class MetadataCache {
         replicas.led(),
         replicas.leaders().map(Leader::load).toList(),
         replicas.adopted(),
-        replicas.controller().map(Controller::epochsToReport).orElse(List.of()));
+        replicas.controller().map(Controller::epochsToReport).orElse(List.of()),
+        Format.CURRENT);
   }
 
   /**

@@ -4,7 +4,6 @@ import dev.braid.log.store.SmallFile;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Codec;
-import dev.braid.protocol.codec.Format;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -23,16 +22,13 @@ public final class MetadataFile {
   /** Where the small file starts, after a checksum of all and the preamble. */
   public static final int BODY_AT = Integer.BYTES + PREAMBLE.length;
 
-  /**
-   * @param isCurrent whether it is in the format that this release writes. If not, it must be saved
-   *     again before anything else is written, so that the release that wrote it stops
-   */
-  public record Found<T>(T value, boolean isCurrent) {}
+  /** A value, and the format of its file. */
+  public record Found<T>(T value, int format) {}
 
   private MetadataFile() {}
 
-  public static <T> byte[] encode(Codec<T> codec, T value) {
-    byte[] body = SmallFile.encode(codec, value);
+  public static <T> byte[] encode(Codec<T> codec, T value, int format) {
+    byte[] body = SmallFile.encode(codec, value, format);
     ByteWriter out = new ByteWriter(BODY_AT + body.length).int32(0);
     return Checksum.stamp(out.raw(PREAMBLE, 0, PREAMBLE.length).raw(body, 0, body.length).finish());
   }
@@ -44,7 +40,6 @@ public final class MetadataFile {
             && Arrays.equals(bytes, Integer.BYTES, BODY_AT, PREAMBLE, 0, PREAMBLE.length)
             && Checksum.isStamped(bytes, 0, bytes.length);
     byte[] body = hasPreamble ? Arrays.copyOfRange(bytes, BODY_AT, bytes.length) : bytes;
-    return SmallFile.decode(codec, body)
-        .map(value -> new Found<>(value, SmallFile.formatOf(body) == Format.CURRENT));
+    return SmallFile.decode(codec, body).map(value -> new Found<>(value, SmallFile.formatOf(body)));
   }
 }

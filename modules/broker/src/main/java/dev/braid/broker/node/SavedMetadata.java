@@ -47,8 +47,8 @@ public record SavedMetadata(
     return SmallFile.read(files, FILE, bytes -> MetadataFile.decode(CODEC, bytes));
   }
 
-  void write(Folder folder) {
-    SmallFile.replace(folder, FILE, MetadataFile.encode(CODEC, this));
+  void write(Folder folder, int format) {
+    SmallFile.replace(folder, FILE, MetadataFile.encode(CODEC, this, format));
   }
 
   /** Throws if these bytes of the file are sound, and are another node's. */

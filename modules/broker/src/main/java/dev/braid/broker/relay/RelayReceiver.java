@@ -78,9 +78,9 @@ public final class RelayReceiver {
   }
 
   private void handle(Relayed.FromClient request) {
-    Client client = new RelayedClient(request.client());
+    Client client = new RelayedClient(request.client(), request.format());
     try {
-      handler.accept(client, Request.CODEC.decode(request.frame()));
+      handler.accept(client, Request.CODEC.decode(request.frame(), request.format()));
     } catch (MalformedException e) {
       // The fault is the client's, and must not cost the relay its connection.
       client.send(
@@ -124,14 +124,16 @@ public final class RelayReceiver {
 
   private final class RelayedClient implements Client {
     private final long id;
+    private final int format;
 
-    RelayedClient(long id) {
+    RelayedClient(long id, int format) {
+      this.format = format;
       this.id = id;
     }
 
     @Override
     public void send(Reply reply) {
-      add(new ToClient(id, Reply.CODEC.encode(reply)));
+      add(new ToClient(id, Reply.CODEC.encode(reply, format)));
     }
 
     @Override

@@ -243,7 +243,7 @@ final class RelaySender implements Connection.Listener {
     if (detoured) {
       node.peers().send(to, new PeerMessage.Detoured(principal, id(), relayed));
     } else {
-      connection.send(PeerMessage.CODEC.encode(relayed));
+      connection.send(node.peers().encode(relayed));
     }
   }
 
@@ -258,7 +258,7 @@ final class RelaySender implements Connection.Listener {
         .node(to)
         .ifPresent(status -> connection = node.peers().connect(status.info().address(), this));
     if (connection != null && !principal.isEmpty()) {
-      connection.send(PeerMessage.CODEC.encode(new PeerMessage.RelayingFor(principal)));
+      connection.send(node.peers().encode(new PeerMessage.RelayingFor(principal)));
     }
   }
 

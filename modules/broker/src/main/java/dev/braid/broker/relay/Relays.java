@@ -59,12 +59,13 @@ public final class Relays {
         new ForwardingRoom(() -> node.buffers().of(node.settings().heap().forwardingBytes()));
   }
 
-  public Tunnel openTunnel(Connection client, String principal, NodeInfo to) {
-    return new Tunnel(node, client, principal, to, room.chargeTo(principal));
+  public Tunnel openTunnel(Connection client, String principal, int format, NodeInfo to) {
+    return new Tunnel(node, client, principal, format, to, room.chargeTo(principal));
   }
 
   /** The answers will go to {@code replies}, until the client is forgotten. */
-  public void pass(long client, String principal, Consumer<byte[]> replies, Request.Relay relay) {
+  public void pass(
+      long client, String principal, int format, Consumer<byte[]> replies, Request.Relay relay) {
     if (relay.request().length() > Limits.REQUEST_BYTES - WRAPPING_BYTES) {
       throw new MalformedException("a request is too large to relay");
     }
@@ -73,7 +74,7 @@ public final class Relays {
       return;
     } else if (!sender.isBackedUp()) {
       onRequestOf(client, replies);
-      sender.send(new PeerMessage.Relayed.FromClient(client, relay.request()));
+      sender.send(new PeerMessage.Relayed.FromClient(client, format, relay.request()));
     } else if (Request.CODEC.decode(relay.request()) instanceof Request.Appends appends) {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");
@@ -98,7 +99,7 @@ public final class Relays {
   public RelayReceiver newReceiver(Connection connection) {
     return newReceiver(
         new RelayReceiver.Way(
-            it -> connection.send(PeerMessage.CODEC.encode(it)),
+            it -> connection.send(node.peers().encode(it)),
             connection::isWritable,
             connection::runInTurn));
   }

@@ -3,11 +3,13 @@ package dev.braid.broker.relay;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.health.MissedDials;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
+import java.util.Optional;
 
 /**
  * Joins a worker's or a call's connection to a node that it cannot reach itself. That node sees an
@@ -19,6 +21,7 @@ public final class Tunnel implements Connection.Listener {
 
   private final NodeContext node;
   private final int to;
+  private final int format;
   private final Connection client;
   private final Connection target;
   private final ForwardingRoom.Charge charge;
@@ -30,14 +33,16 @@ public final class Tunnel implements Connection.Listener {
       NodeContext node,
       Connection client,
       String principal,
+      int format,
       NodeInfo to,
       ForwardingRoom.Charge charge) {
     this.node = node;
     this.to = to.id();
+    this.format = format;
     this.charge = charge;
     this.client = client;
     this.target = node.peers().connect(to.address(), this);
-    target.send(PeerMessage.CODEC.encode(new PeerMessage.Tunnelled(principal)));
+    target.send(node.peers().encode(new PeerMessage.Tunnelled(principal, format)));
     node.marks().hit("relay.tunnel_opened");
     node.loop().schedule(MissedDials.DIAL_NANOS, this::reportIfDialling);
   }
@@ -54,7 +59,7 @@ public final class Tunnel implements Connection.Listener {
     if (request instanceof Request.Tunnel) {
       throw new MalformedException("a tunnel carries no tunnel");
     } else if (target.isWritable() && charge.hasRoom()) {
-      target.send(Request.CODEC.encode(request));
+      target.send(Request.CODEC.encode(request, format));
       charge.set(target.queuedBytes());
     } else {
       close();
@@ -71,20 +76,31 @@ public final class Tunnel implements Connection.Listener {
   public void onFrame(Connection from, byte[] frame) {
     dialling = false;
     excessBytes = client.isWritable() ? 0 : excessBytes + frame.length;
-    // If the target refuses this node, that says nothing of the worker's rights.
-    welcomed = welcomed || isWelcome(frame);
-    if (!welcomed || excessBytes > MAX_EXCESS_BYTES) {
+    if (excessBytes > MAX_EXCESS_BYTES) {
       close();
-    } else {
+    } else if (welcomed) {
       client.send(frame);
+    } else {
+      // If the target refuses this node, that says nothing of the worker's rights.
+      welcomeIn(frame).ifPresentOrElse(this::passOn, this::close);
     }
   }
 
-  private static boolean isWelcome(byte[] frame) {
+  /** The target has answered this node's hello, and the client keeps the version of its own. */
+  private void passOn(Reply.Welcome it) {
+    welcomed = true;
+    int version = format + Format.VERSION_OFFSET;
+    client.send(
+        Reply.CODEC.encode(new Reply.Welcome(version, it.node(), it.clusterId(), it.wallMillis())));
+  }
+
+  private static Optional<Reply.Welcome> welcomeIn(byte[] frame) {
     try {
-      return Reply.CODEC.decode(frame) instanceof Reply.Welcome;
+      return Reply.CODEC.decode(frame) instanceof Reply.Welcome it
+          ? Optional.of(it)
+          : Optional.empty();
     } catch (MalformedException e) {
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.braid.broker.storage;
 
 import dev.braid.broker.lane.Lanes;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Format;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,7 +13,8 @@ import java.util.TreeMap;
 public final class RetainedRuns {
   public static final RetainedRuns UNKNOWN = new RetainedRuns(new Image(0, 0, List.of()));
 
-  private static final Codec<Image> IMAGE = Codec.of(Image.class);
+  /** Its bytes do not say their format, so it has only one. */
+  private static final Codec<Image> IMAGE = Codec.of(Image.class).in(Format.FIRST_ROLLING);
 
   private record Oldest(long lane, int segment) {}
 

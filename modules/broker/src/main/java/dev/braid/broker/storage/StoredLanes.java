@@ -9,6 +9,7 @@ import dev.braid.log.Segment;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.StoredLog;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
@@ -46,7 +47,7 @@ public final class StoredLanes {
             lanes.apply(entry, frame, Lanes.Outcomes.IGNORED);
           }
           if (entry.closes()) {
-            var _ = lanes.snapshot(entry.segment());
+            var _ = lanes.snapshot(entry.segment(), Format.CURRENT);
           }
           if (entry.index() == commitIndex) {
             noteCommitted();

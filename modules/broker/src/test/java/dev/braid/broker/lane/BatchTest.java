@@ -3,6 +3,7 @@ package dev.braid.broker.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Seal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class BatchTest {
   @Test
   void aCommandThatNoEntryCanHoldIsLeftOut() {
-    Batch batch = new Batch(LogClock.ZERO);
+    Batch batch = new Batch(LogClock.ZERO, Format.CURRENT);
 
     assertThat(batch.add(sealOf(Entry.MAX_BODY_BYTES / 2))).isTrue();
     assertThat(batch.add(sealOf(Entry.MAX_BODY_BYTES / 2))).isFalse();

@@ -1,5 +1,6 @@
 package dev.braid.cli.command;
 
+import dev.braid.client.Admin;
 import dev.braid.gateway.GatewayPort;
 import dev.braid.protocol.model.Address;
 import dev.braid.server.ServerSettings;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "cluster",
-    description = "Starts and stops a local cluster; checks or restores any cluster.",
+    description = "Starts and stops a local cluster; checks, upgrades or restores any cluster.",
     subcommands = RestoreCommand.class)
 final class ClusterCommand {
   private static final int DEFAULT_NODES = 3;
@@ -132,6 +133,26 @@ final class ClusterCommand {
     Health health = node == null ? found : found.expecting(node);
     cluster.print(health, health.text());
     return health.status() == Health.Status.HEALTHY ? 0 : 1;
+  }
+
+  @Command(
+      description = {
+        "Ends a rolling upgrade, by raising the cluster's format to that of its new release.",
+        "Every node must run that release. Afterwards, none can go back to the previous one."
+      })
+  void upgrade(@Mixin ClusterOptions cluster) {
+    cluster.done("The cluster is in format " + cluster.ask(ClusterCommand::raiseFormat) + ".");
+  }
+
+  /** To the newest of any node, so that the controller names those that have been left out. */
+  private static int raiseFormat(Admin admin) {
+    int newest =
+        admin.inspect(admin.cluster()).stream()
+            .mapToInt(report -> report.version().newestFormat())
+            .max()
+            .orElseThrow(() -> new IllegalStateException("no node said what it runs: try again"));
+    admin.raiseFormat(newest);
+    return newest;
   }
 
   private static LocalCluster grow(LocalCluster cluster, Integer nodes, boolean secure) {

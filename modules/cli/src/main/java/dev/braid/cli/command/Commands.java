@@ -1,13 +1,13 @@
 package dev.braid.cli.command;
 
 import dev.braid.client.BraidException;
+import dev.braid.server.Build;
 import dev.braid.server.Setting;
 import dev.braid.view.Units;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -62,15 +62,17 @@ public final class Commands {
       description = "Shows this help.")
   boolean help;
 
-  @Option(names = "--version", versionHelp = true, description = "Shows the version.")
+  @Option(
+      names = "--version",
+      versionHelp = true,
+      description = "Shows the version and its commit.")
   boolean version;
 
   private Commands() {}
 
   public static CommandLine all() {
     CommandLine braid = new CommandLine(new Commands());
-    String version = Commands.class.getPackage().getImplementationVersion();
-    braid.getCommandSpec().version("braid " + Objects.requireNonNullElse(version, "unpackaged"));
+    braid.getCommandSpec().version("braid " + Build.name());
     braid.addSubcommand("server", server());
     braid.addSubcommand(
         "demo", ofTheScript("Shows a flash sale splitting a key, on this machine."));

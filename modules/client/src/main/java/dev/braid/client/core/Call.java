@@ -46,6 +46,10 @@ public final class Call implements Link.Listener {
   private int redirects;
   private int refusals;
   private boolean inDoubt;
+
+  /** The operation is newer than the oldest format, so the welcome must say if it can be sent. */
+  private boolean awaitsWelcome;
+
   private Optional<Ticket> ticket = Optional.empty();
 
   /** The last reason given, which a last attempt cut short by the deadline must not hide. */
@@ -90,7 +94,10 @@ public final class Call implements Link.Listener {
 
   private void begin(Link attempt) {
     link = attempt;
-    attempt.send(request());
+    awaitsWelcome = !attempt.canSend(request());
+    if (!awaitsWelcome) {
+      attempt.send(request());
+    }
     host.loop()
         .schedule(
             Math.min(ATTEMPT_NANOS, Math.max(0, deadline - host.loop().nanos())), attempt::abandon);
@@ -106,12 +113,27 @@ public final class Call implements Link.Listener {
 
   @Override
   public void onReply(Link from, Reply reply) {
-    if (reply instanceof Reply.Welcome welcome && !from.isTunnel()) {
-      welcomedBy = welcome.node();
+    if (reply instanceof Reply.Welcome welcome) {
+      welcomedBy = from.isTunnel() ? welcomedBy : welcome.node();
+      if (awaitsWelcome) {
+        sendIfAgreed();
+      }
     } else if (reply instanceof Reply.Goodbye goodbye) {
       onResult(new Result.Failed(goodbye.problem()));
     } else if (reply instanceof Reply.Answer answer) {
       onResult(answer.result());
+    }
+  }
+
+  private void sendIfAgreed() {
+    awaitsWelcome = false;
+    if (link.canSend(request())) {
+      link.send(request());
+    } else {
+      onResult(
+          Result.Failed.of(
+              Problem.Code.UNSUPPORTED_VERSION,
+              "the cluster's format is too old for this: see 'braid cluster upgrade --help'"));
     }
   }
 

@@ -136,7 +136,7 @@ final class RaftStorage implements RaftStore, StateMachine {
     };
   }
 
-  private static byte[] bodyOf(UpdateRaftGroupMembersOp change) {
+  private byte[] bodyOf(UpdateRaftGroupMembersOp change) {
     MemberChange.Step step =
         Arrays.stream(MemberChange.Step.values())
             .filter(it -> modeOf(it) == change.getMode())
@@ -145,8 +145,9 @@ final class RaftStorage implements RaftStore, StateMachine {
     List<ReplicaId> voters = Endpoint.idsOf(change.getVotingMembers());
     List<ReplicaId> learners =
         Endpoint.idsOf(change.getMembers()).stream().filter(id -> !voters.contains(id)).toList();
-    return MemberChange.CODEC.encode(
-        new MemberChange(step, Endpoint.idOf(change.getEndpoint()), voters, learners));
+    return MemberChange.CODEC
+        .in(tail.format())
+        .encode(new MemberChange(step, Endpoint.idOf(change.getEndpoint()), voters, learners));
   }
 
   void guarded(Runnable callback) {

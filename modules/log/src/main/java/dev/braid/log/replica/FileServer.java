@@ -60,7 +60,7 @@ final class FileServer {
     if (at != 0 && (earlier == null || at < 0 || at >= earlier.checkpoint.length)) {
       return;
     }
-    byte[] whole = at == 0 ? archive.durable().encode() : earlier.checkpoint;
+    byte[] whole = at == 0 ? archive.durable().encode(context.format().get()) : earlier.checkpoint;
     int end = at + Math.min(whole.length - at, Download.CHUNK_BYTES);
     boolean last = end == whole.length;
     if (!last) {

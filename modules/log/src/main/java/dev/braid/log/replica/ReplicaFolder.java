@@ -6,6 +6,7 @@ import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Recovery;
 import dev.braid.log.store.Recovery.SavedEpochs;
 import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.codec.ClusterFormat;
 import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Folder;
 import java.util.List;
@@ -18,9 +19,11 @@ final class ReplicaFolder {
   final Folder live;
   final Folder bulk;
   private final Disk disk;
+  private final ClusterFormat format;
   long reserveBytes;
 
-  ReplicaFolder(Disk disk, String folder) {
+  ReplicaFolder(Disk disk, String folder, ClusterFormat format) {
+    this.format = format;
     this.disk = disk;
     this.live = disk.open(folder);
     this.bulk = disk.open(folder);
@@ -37,7 +40,8 @@ final class ReplicaFolder {
 
   /** On the queue of {@link #noteLoss}, so that a new epoch never hides a loss. */
   void saveEpochs(SavedEpochs epochs, Runnable done) {
-    SmallFile.replace(bulk, SavedEpochs.FILE, SmallFile.encode(SavedEpochs.CODEC, epochs));
+    SmallFile.replace(
+        bulk, SavedEpochs.FILE, SmallFile.encode(SavedEpochs.CODEC, epochs, format.get()));
     bulk.sync(done);
   }
 
@@ -51,7 +55,7 @@ final class ReplicaFolder {
     names.reversed().stream()
         .filter(name -> name.endsWith(".log") && name.compareTo(first) >= 0)
         .forEach(bulk::delete);
-    SmallFile.replace(bulk, Checkpoint.FILE, checkpoint.encode());
+    SmallFile.replace(bulk, Checkpoint.FILE, checkpoint.encode(format.get()));
   }
 
   void close(boolean remove) {

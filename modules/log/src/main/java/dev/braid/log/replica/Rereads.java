@@ -57,6 +57,7 @@ final class Rereads {
   }
 
   private void onRead(Recovery recovery) {
+    context.format().raiseTo(recovery.format());
     reading = false;
     if (!recovery.metReadError() || recovery.isUnused()) {
       finish(recovery);

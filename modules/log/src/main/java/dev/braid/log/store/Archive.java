@@ -4,7 +4,6 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.log.Members;
 import dev.braid.log.Segment;
-import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
 import java.util.ArrayDeque;
@@ -179,7 +178,7 @@ public final class Archive {
             segments,
             snapshot.state(),
             last.secret(),
-            Format.CURRENT);
+            tail.format());
     tail.whenDurable(
         () -> {
           long at = 0;
@@ -335,7 +334,7 @@ public final class Archive {
     saved.add(checkpoint);
     tail.whenDurable(
         () -> {
-          SmallFile.replace(folder, Checkpoint.FILE, checkpoint.encode());
+          SmallFile.replace(folder, Checkpoint.FILE, checkpoint.encode(tail.format()));
           folder.sync(
               () -> {
                 durable = checkpoint;

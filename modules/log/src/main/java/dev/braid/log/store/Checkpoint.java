@@ -54,8 +54,8 @@ public record Checkpoint(
     return stateFormat == 0 ? Format.OLDEST : stateFormat;
   }
 
-  public byte[] encode() {
-    return SmallFile.encode(CODEC, this);
+  public byte[] encode(int format) {
+    return SmallFile.encode(CODEC, this, format);
   }
 
   public Checkpoint withSegments(List<Segment> others) {

@@ -120,6 +120,7 @@ public final class Entry {
       long secret,
       Kind kind,
       boolean closes,
+      int format,
       ByteWriter body) {
     check(body.size() <= MAX_BODY_BYTES, "an entry can be replicated", body.size(), MAX_BODY_BYTES);
     ByteWriter out = new ByteWriter(HEADER_BYTES);
@@ -131,7 +132,7 @@ public final class Entry {
     out.int32((int) (point.index() - commit.index()))
         .int64(secret)
         .int8(KINDS.indexOf(kind))
-        .int8(Format.CURRENT << 1 | (closes ? 1 : 0));
+        .int8(format << 1 | (closes ? 1 : 0));
     commit.writeSlots(out, point.index());
     return new Entry(log, Checksum.stamp(body.finishBehind(out.finish())));
   }

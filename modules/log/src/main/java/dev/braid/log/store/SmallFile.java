@@ -23,9 +23,14 @@ public final class SmallFile {
 
   private SmallFile() {}
 
+  /** For a value to which no format has added anything. */
   public static <T> byte[] encode(Codec<T> codec, T value) {
-    ByteWriter out = new ByteWriter().int32(0).int8(Format.CURRENT);
-    codec.write(out, value);
+    return encode(codec, value, Format.FIRST_ROLLING);
+  }
+
+  public static <T> byte[] encode(Codec<T> codec, T value, int format) {
+    ByteWriter out = new ByteWriter().int32(0).int8(format);
+    codec.in(format).write(out, value);
     return Checksum.stamp(out.finish());
   }
 

@@ -109,6 +109,11 @@ public final class Tail {
     return last;
   }
 
+  /** The format of what this replica writes now. */
+  public int format() {
+    return context.format().get();
+  }
+
   public int term() {
     return term;
   }
@@ -134,7 +139,7 @@ public final class Tail {
         closeSoon
             || at + body.size() >= settings.segmentBytes()
             || point.index() % settings.tailEntries() == 0;
-    append(Entry.create(context.log(), point, commit, secret(), kind, closes, body));
+    append(Entry.create(context.log(), point, commit, secret(), kind, closes, format(), body));
   }
 
   private long secret() {
@@ -148,6 +153,7 @@ public final class Tail {
         "entries are dense",
         entry.index(),
         last().index() + 1);
+    context.format().raiseTo(entry.format());
     entry.segment = segment;
     entry.at = at;
     entries.add(entry);

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +31,15 @@ import java.util.stream.Stream;
  *
  * <p>A codec is for {@link Format#CURRENT}, and {@link #in} gives that for another format.
  */
-public final class Codec<T> {
+public sealed class Codec<T> permits FrameCodec {
+  /**
+   * @param standsIn whether what the format lacks is left out or replaced, and not refused
+   */
+  record Rules(int mostStringBytes, int mostItems, boolean standsIn) {
+    static final Rules USUAL = new Rules(Integer.MAX_VALUE, Integer.MAX_VALUE, false);
+    static final Rules STANDING_IN = new Rules(Integer.MAX_VALUE, Integer.MAX_VALUE, true);
+  }
+
   private record Form(BiConsumer<ByteWriter, Object> write, Function<ByteReader, Object> read) {}
 
   private final Class<T> type;
@@ -42,14 +51,12 @@ public final class Codec<T> {
   /** For the format before, once it has been needed. Threads that race make equal ones. */
   private Codec<T> earlier;
 
-  private final int mostStringBytes;
-  private final int mostItems;
+  private final Rules rules;
 
-  private Codec(Class<T> type, int format, int mostStringBytes, int mostItems) {
+  Codec(Class<T> type, int format, Rules rules) {
     check(Format.isKnown(format), "a codec's format is known");
     this.format = format;
-    this.mostStringBytes = mostStringBytes;
-    this.mostItems = mostItems;
+    this.rules = rules;
     this.type = type;
     this.form = formOf(type);
     Arrays.fill(kinds, type);
@@ -59,12 +66,12 @@ public final class Codec<T> {
   }
 
   public static <T> Codec<T> of(Class<T> type) {
-    return bounded(type, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    return new Codec<>(type, Format.CURRENT, Rules.USUAL);
   }
 
   /** For input that is not trusted: it decodes no longer string or list, at any depth. */
   public static <T> Codec<T> bounded(Class<T> type, int stringBytes, int items) {
-    return new Codec<>(type, Format.CURRENT, stringBytes, items);
+    return new Codec<>(type, Format.CURRENT, new Rules(stringBytes, items, false));
   }
 
   /**
@@ -77,7 +84,7 @@ public final class Codec<T> {
     }
     Codec<T> before = earlier;
     if (before == null) {
-      before = new Codec<>(type, format - 1, mostStringBytes, mostItems);
+      before = new Codec<>(type, format - 1, rules);
       earlier = before;
     }
     return before.in(other);
@@ -85,7 +92,7 @@ public final class Codec<T> {
 
   /** The member of a union that these bytes begin as; or the union, if none. It decodes nothing. */
   public Class<?> kindOf(byte[] bytes) {
-    return bytes.length == 0 ? type : kinds[bytes[0] & 0xFF];
+    return kindOf(ByteSlice.of(bytes));
   }
 
   public Class<?> kindOf(ByteSlice slice) {
@@ -103,7 +110,7 @@ public final class Codec<T> {
   }
 
   public T decode(ByteSlice bytes) {
-    return readToEnd(bytes.reader().limitedTo(mostStringBytes, mostItems));
+    return readToEnd(bytes.reader().limitedTo(rules.mostStringBytes, rules.mostItems));
   }
 
   /** Refuses bytes that follow the value. */
@@ -191,6 +198,23 @@ public final class Codec<T> {
         });
   }
 
+  /** Checked as the codec is made, so that no client's reply is the first to find one missing. */
+  private static void requireStandIn(Class<?> type) {
+    check(StandIn.class.isAssignableFrom(type), type + " has a stand-in for earlier clients");
+  }
+
+  private static Form standingIn(Form plain, Predicate<Object> isTooNew) {
+    return new Form(
+        (out, value) -> {
+          Object sent = value;
+          while (isTooNew.test(sent)) {
+            sent = ((StandIn<?>) sent).standIn();
+          }
+          plain.write.accept(out, sent);
+        },
+        plain.read);
+  }
+
   private Form componentOf(RecordComponent component) {
     Form present = formOf(component.getGenericType());
     if (format == Format.OLDEST && component.isAnnotationPresent(AddedLater.class)) {
@@ -205,7 +229,7 @@ public final class Codec<T> {
         ? present
         : new Form(
             (out, value) -> {
-              if (!Objects.deepEquals(value, absent)) {
+              if (!rules.standsIn && !Objects.deepEquals(value, absent)) {
                 throw new IllegalArgumentException(lacks(name));
               }
             },
@@ -217,21 +241,28 @@ public final class Codec<T> {
     Object[] constants = type.getEnumConstants();
     long known =
         Stream.of(type.getFields()).filter(Field::isEnumConstant).filter(this::has).count();
-    return new Form(
-        (out, value) -> {
-          int ordinal = ((Enum<?>) value).ordinal();
-          if (ordinal >= known) {
-            throw new IllegalArgumentException(lacks(type.getSimpleName() + "." + value));
-          }
-          out.int8(ordinal);
-        },
-        in -> {
-          int ordinal = in.int8();
-          if (ordinal >= known) {
-            throw new MalformedException("no " + type.getSimpleName() + " is numbered " + ordinal);
-          }
-          return constants[ordinal];
-        });
+    Form plain =
+        new Form(
+            (out, value) -> {
+              int ordinal = ((Enum<?>) value).ordinal();
+              if (ordinal >= known) {
+                throw new IllegalArgumentException(lacks(type.getSimpleName() + "." + value));
+              }
+              out.int8(ordinal);
+            },
+            in -> {
+              int ordinal = in.int8();
+              if (ordinal >= known) {
+                throw new MalformedException(
+                    "no " + type.getSimpleName() + " is numbered " + ordinal);
+              }
+              return constants[ordinal];
+            });
+    if (!rules.standsIn || known == constants.length) {
+      return plain;
+    }
+    requireStandIn(type);
+    return standingIn(plain, value -> ((Enum<?>) value).ordinal() >= known);
   }
 
   private Form recordOf(Class<?> type) {
@@ -286,22 +317,29 @@ public final class Codec<T> {
     Map<Class<?>, Integer> tags = new HashMap<>();
     for (Class<?> member : membersOf(type).toList()) {
       int tag = member.getAnnotation(Tag.class).value();
-      check(byTag[tag] == null, member + " reuses a tag");
+      check(byTag[tag] == null && tag != FrameCodec.MARK, member + " reuses a tag");
       byTag[tag] = has(member) ? recordOf(member) : missing(member.getSimpleName());
       tags.put(member, tag);
     }
-    return new Form(
-        (out, value) -> {
-          int tag = tags.get(value.getClass());
-          byTag[tag].write.accept(out.int8(tag), value);
-        },
-        in -> {
-          int tag = in.int8();
-          if (byTag[tag] == null) {
-            throw new MalformedException("no " + type.getSimpleName() + " has tag " + tag);
-          }
-          return byTag[tag].read.apply(in);
-        });
+    Form plain =
+        new Form(
+            (out, value) -> {
+              int tag = tags.get(value.getClass());
+              byTag[tag].write.accept(out.int8(tag), value);
+            },
+            in -> {
+              int tag = in.int8();
+              if (byTag[tag] == null) {
+                throw new MalformedException("no " + type.getSimpleName() + " has tag " + tag);
+              }
+              return byTag[tag].read.apply(in);
+            });
+    List<Class<?>> tooNew = membersOf(type).filter(member -> !has(member)).toList();
+    if (!rules.standsIn || tooNew.isEmpty()) {
+      return plain;
+    }
+    tooNew.forEach(Codec::requireStandIn);
+    return standingIn(plain, value -> tooNew.contains(value.getClass()));
   }
 
   private static Stream<Class<?>> membersOf(Class<?> type) {

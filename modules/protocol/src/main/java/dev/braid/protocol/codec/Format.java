@@ -9,15 +9,21 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The one number that versions all stored data. Every small file, checkpoint and entry says which
- * format it is in, and is read in that format. See docs/formats.md.
+ * The one number that versions all that is stored or sent. Every small file, checkpoint, entry and
+ * frame says which format it is in, and is read in that format. See docs/formats.md.
  */
 public final class Format {
   /** That of c79de7e and 5e4459dc, and of all that has no {@link Since}. */
   public static final int OLDEST = 2;
 
-  /** What this release writes. */
+  /** The first from which upgrades roll. No earlier one is written or sent. */
+  public static final int FIRST_ROLLING = 4;
+
+  /** The newest that this release has. It is used once the {@link ClusterFormat} has reached it. */
   public static final int CURRENT = 4;
+
+  /** A hello names a format by its version of the protocol: format 4 is version 6. */
+  public static final int VERSION_OFFSET = 2;
 
   private static final Map<Class<?>, Object> ABSENT =
       Map.ofEntries(

@@ -10,7 +10,7 @@ import java.lang.annotation.Target;
  *
  * <p>In an earlier format such a component reads as zero, false, empty or the first constant. A
  * codec refuses to write any other value of it there, and to read or write such a member or
- * constant.
+ * constant. Only a reply differs: see {@link StandIn}.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.RECORD_COMPONENT, ElementType.TYPE, ElementType.FIELD})

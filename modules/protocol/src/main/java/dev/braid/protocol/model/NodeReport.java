@@ -22,7 +22,8 @@ public record NodeReport(
     List<OfQuota> quotas,
     List<OfWorker> workers,
     List<Count> counts,
-    List<Notice> notices) {
+    List<Notice> notices,
+    NodeVersion version) {
   /** Something for an operator to know. A problem keeps the cluster from being healthy. */
   public record Notice(boolean isProblem, String text) {}
 
@@ -50,7 +51,8 @@ public record NodeReport(
         quotas.stream().filter(it -> topics.contains(it.topic())).toList(),
         workers.stream().filter(it -> groups.contains(it.group())).toList(),
         List.of(),
-        notices);
+        notices,
+        version);
   }
 
   public enum Role {

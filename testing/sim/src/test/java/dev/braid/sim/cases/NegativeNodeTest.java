@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.access.Rules;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
@@ -45,7 +46,7 @@ class NegativeNodeTest {
         };
     client
         .send(new Request.Hello(Limits.PROTOCOL_VERSION, -1, 0, ""))
-        .frame(PeerMessage.CODEC.encode(new PeerMessage.Tunnelled("anyone")))
+        .frame(PeerMessage.CODEC.encode(new PeerMessage.Tunnelled("anyone", Format.CURRENT)))
         .send(new Request.Call(1, new Operation.ReadLane(lane.id(), Range.ALL, 0)));
     shop.world.runFor(SECOND);
 
