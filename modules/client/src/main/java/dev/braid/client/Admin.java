@@ -4,6 +4,7 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
@@ -108,6 +109,15 @@ public interface Admin extends AutoCloseable {
    * {@code from}.
    */
   Page readLane(long lane, Range range, long offset);
+
+  /** Finds the offsets of two times of day in a lane. It fails as overtaken if that has expired. */
+  LaneExtent locateTimes(long lane, long fromMillis, long toMillis);
+
+  /**
+   * Reads the next page of a range between two offsets, passing over many that hold nothing of it.
+   * Go on from the page's {@code to}. It fails as overtaken if {@code from} has expired.
+   */
+  Page searchLane(long lane, Range range, long from, long to);
 
   /** Starts, or calls off, the moving of every replica off a node. */
   void drainNode(int node, boolean draining);

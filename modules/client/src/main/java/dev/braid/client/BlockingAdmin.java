@@ -7,6 +7,7 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
@@ -189,6 +190,17 @@ final class BlockingAdmin implements Admin {
   @Override
   public Page readLane(long lane, Range range, long offset) {
     return call(new Operation.ReadLane(lane, range, offset), Result.Messages.class).page();
+  }
+
+  @Override
+  public LaneExtent locateTimes(long lane, long fromMillis, long toMillis) {
+    return call(new Operation.LocateTimes(lane, fromMillis, toMillis), Result.Extent.class)
+        .extent();
+  }
+
+  @Override
+  public Page searchLane(long lane, Range range, long from, long to) {
+    return call(new Operation.SearchLane(lane, range, from, to), Result.Messages.class).page();
   }
 
   @Override

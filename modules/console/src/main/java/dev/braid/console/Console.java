@@ -96,9 +96,11 @@ public final class Console implements Site {
     String topic = request.parameter("topic");
     String key = request.parameter("key");
     String subKey = request.parameter("sub_key");
+    String from = request.parameterOrEmpty("from");
+    String to = request.parameterOrEmpty("to");
     return ifAllowed(
         node.mayRead(callerOf(request), topic),
-        () -> within(traces, () -> Response.json(api.trace(topic, key, subKey))));
+        () -> within(traces, () -> Response.json(api.trace(topic, key, subKey, from, to))));
   }
 
   private static Response ifAllowed(Node.Admission admission, Supplier<Response> work) {

@@ -3,80 +3,80 @@ package dev.braid.view;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.braid.client.Admin;
+import dev.braid.history.LiveLanes;
+import dev.braid.history.Query;
 import dev.braid.protocol.model.Delivery;
-import dev.braid.protocol.model.LaneInfo;
-import dev.braid.protocol.model.Message;
-import dev.braid.protocol.model.NodeReport.OfLane;
 import dev.braid.protocol.model.Page;
-import dev.braid.protocol.model.Position;
-import dev.braid.protocol.model.Range;
-import dev.braid.protocol.model.TopicInfo;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * One sub-key's messages, in order, through every lane that has owned its position.
+ * One sub-key's latest messages, in order, through every lane that has owned its position.
  *
  * @param lanes oldest first
- * @param complete if false, these are the latest messages, and there may be earlier ones
+ * @param complete if false, the search stopped short, and the cluster may have earlier messages
+ * @param droppedMillis the time up to which retention may have dropped some; or 0
  */
-public record Trace(List<Long> lanes, List<Step> messages, boolean complete) {
+public record Trace(List<Long> lanes, List<Step> messages, boolean complete, long droppedMillis) {
   private static final int MOST_MESSAGES = 200;
-  private static final int PREVIEW_BYTES = 120;
+  private static final int PREVIEW_LENGTH = 120;
 
-  /** One message, with the start of its value. */
+  /** One message, with the start of its value and of each header. See {@link Printable}. */
   public record Step(
-      String id, long lane, long offset, long timeMillis, int bytes, String preview) {}
+      String id,
+      long lane,
+      long offset,
+      long timeMillis,
+      int bytes,
+      String preview,
+      List<Header> headers) {}
 
-  public static Trace of(
-      Snapshot now, Admin admin, TopicInfo topic, String key, String subKey, Duration limit) {
-    Search search = new Search(admin, key, subKey, System.nanoTime() + limit.toNanos());
-    List<Long> lanes =
-        now.lanesOf(topic).stream()
-            .filter(lane -> lane.range().overlaps(search.range))
-            .map(LaneInfo::id)
-            .toList();
-    boolean complete = true;
-    for (long lane : lanes.reversed()) {
-      Optional<OfLane> activity = now.activity(lane);
-      complete = complete && activity.isPresent() && search.backThrough(activity.get());
-    }
-    return new Trace(lanes, List.copyOf(search.found), complete);
+  public record Header(String name, String preview) {}
+
+  public static Trace of(Admin admin, String topic, Query query, Duration limit) {
+    long deadline = System.nanoTime() + limit.toNanos();
+    LiveLanes live = new LiveLanes(admin, topic, query);
+    Search search = new Search(live, query, deadline);
+    List<LiveLanes.Located> lanes = live.parentsFirst();
+    boolean complete = lanes.reversed().stream().allMatch(search::backThrough);
+    return new Trace(
+        lanes.stream().map(LiveLanes.Located::id).toList(),
+        List.copyOf(search.found),
+        complete,
+        live.droppedMillis());
   }
 
-  /** A lane may be too long to read in time, so it is read from its end, a stride at a time. */
+  /** A lane may be too long to read in time, so it is read from its end, in strides that grow. */
   private static final class Search {
-    private static final long STRIDE_OFFSETS = 1 << 16;
+    private static final long FIRST_STRIDE_OFFSETS = 1 << 12;
+    private static final long LONGEST_STRIDE_OFFSETS = 1 << 22;
 
     final ArrayDeque<Step> found = new ArrayDeque<>();
-    final Range range;
-    private final Admin admin;
-    private final String key;
-    private final String subKey;
+    private final LiveLanes live;
+    private final Query query;
     private final long deadline;
     private boolean overflowed;
 
-    Search(Admin admin, String key, String subKey, long deadline) {
-      long position = Position.of(key, subKey);
-      this.range = new Range(position, position + 1);
-      this.admin = admin;
-      this.key = key;
-      this.subKey = subKey;
+    Search(LiveLanes live, Query query, long deadline) {
+      this.live = live;
+      this.query = query;
       this.deadline = deadline;
     }
 
     /** Whether it got to the lane's start. */
-    boolean backThrough(OfLane lane) {
-      for (long to = lane.endOffset(); to > lane.startOffset(); to -= STRIDE_OFFSETS) {
-        Optional<List<Step>> steps =
-            read(lane.lane(), Math.max(lane.startOffset(), to - STRIDE_OFFSETS), to);
-        steps.ifPresent(stride -> stride.reversed().forEach(this::keep));
+    boolean backThrough(LiveLanes.Located lane) {
+      long stride = FIRST_STRIDE_OFFSETS;
+      for (long to = lane.extent().to(); to > lane.extent().from(); ) {
+        long from = Math.max(lane.extent().from(), to - stride);
+        Optional<ArrayDeque<Step>> steps = read(lane, from, to);
+        steps.ifPresent(it -> it.reversed().forEach(this::keep));
         if (steps.isEmpty() || overflowed) {
           return false;
         }
+        to = from;
+        stride = Math.min(2 * stride, LONGEST_STRIDE_OFFSETS);
       }
       return true;
     }
@@ -88,25 +88,25 @@ public record Trace(List<Long> lanes, List<Step> messages, boolean complete) {
       }
     }
 
-    /** Empty if time ran out: half a stride would leave a gap. */
-    private Optional<List<Step>> read(long lane, long from, long to) {
-      List<Step> steps = new ArrayList<>();
+    /** The last of a stride. Empty if time or retention cut it short, which would leave a gap. */
+    private Optional<ArrayDeque<Step>> read(LiveLanes.Located lane, long from, long to) {
+      ArrayDeque<Step> steps = new ArrayDeque<>();
       for (long offset = from; offset < to; ) {
-        if (System.nanoTime() - deadline > 0) {
+        Optional<Page> page =
+            System.nanoTime() - deadline > 0 ? Optional.empty() : live.search(lane, offset, to);
+        if (page.isEmpty()) {
           return Optional.empty();
         }
-        Page page = admin.readLane(lane, range, offset);
-        page.deliveries().stream()
-            .filter(delivery -> delivery.offset() < to && isWanted(delivery.message()))
-            .forEach(delivery -> steps.add(step(delivery)));
-        offset = page.to() == page.from() ? to : page.to();
+        page.get().deliveries().stream()
+            .filter(query::matches)
+            .map(Search::step)
+            .forEach(steps::add);
+        while (steps.size() > MOST_MESSAGES + 1) {
+          steps.removeFirst();
+        }
+        offset = page.get().to();
       }
       return Optional.of(steps);
-    }
-
-    /** Other sub-keys may share the position. */
-    private boolean isWanted(Message message) {
-      return message.key().equals(key) && message.subKey().equals(subKey);
     }
 
     private static Step step(Delivery delivery) {
@@ -117,7 +117,14 @@ public record Trace(List<Long> lanes, List<Step> messages, boolean complete) {
           delivery.offset(),
           delivery.timeMillis(),
           value.length,
-          new String(value, 0, Math.min(value.length, PREVIEW_BYTES), UTF_8));
+          Printable.of(value, PREVIEW_LENGTH),
+          delivery.message().headers().entrySet().stream()
+              .map(
+                  it ->
+                      new Header(
+                          Printable.of(it.getKey().getBytes(UTF_8), PREVIEW_LENGTH),
+                          Printable.of(it.getValue(), PREVIEW_LENGTH)))
+              .toList());
     }
   }
 }

@@ -46,6 +46,15 @@ public final class Units {
     }
   }
 
+  /** The same words as a time of day. The end is {@link Long#MAX_VALUE}. */
+  public static long parseTime(String text, long nowMillis) {
+    GroupSettings start = parseStart(text);
+    if (start.ageMillis() > 0) {
+      return Math.max(0, nowMillis - start.ageMillis());
+    }
+    return start.startMillis() == GroupSettings.END ? Long.MAX_VALUE : start.startMillis();
+  }
+
   public static String start(long millis) {
     if (millis == GroupSettings.BEGINNING || millis == GroupSettings.END) {
       return millis == GroupSettings.END ? "the end" : "the beginning";

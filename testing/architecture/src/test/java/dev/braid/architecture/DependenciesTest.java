@@ -21,11 +21,12 @@ class DependenciesTest {
           client,    protocol net
           log,       protocol
           broker,    protocol log
-          view,      protocol client
-          console,   protocol net client view
+          history,   protocol client
+          view,      protocol client history
+          console,   protocol net client history view
           gateway,   protocol net client
           server,    protocol net log broker client console gateway sim.world
-          cli,       protocol client view gateway server
+          cli,       protocol client history view gateway server
           sim.world, protocol
           sim,       protocol log broker client
           bench,     protocol log client server

@@ -283,7 +283,7 @@ final class RuleAuthorizer implements Authorizer {
           need(Action.ADMINISTER, it.topic())
               .or(() -> need(Action.ADMINISTER, it.deadLetterTopic()));
       case Operation.OnCursor it -> needOnLane(Action.ADMINISTER, it.lane());
-      case Operation.ReadLane it -> needOnLane(Action.CONSUME, it.lane());
+      case Operation.Reading it -> needOnLane(Action.CONSUME, it.lane());
       case Operation.SplitLane it -> needOnLane(Action.ADMINISTER, it.lane());
       case Operation.MoveLane it -> needOnLane(Action.ADMINISTER, it.lane());
       case Operation.MergeLanes it ->

@@ -65,9 +65,7 @@ public final class Export {
     Export export = new Export(folders, topic, salvages, out);
     export.gatherLanes();
     export.checkParents();
-    export.lanes.values().stream()
-        .sorted(Comparator.comparingInt(LaneInfo::epoch).thenComparingInt(LaneInfo::log))
-        .forEach(export::give);
+    export.lanes.values().stream().sorted(LaneInfo.PARENTS_FIRST).forEach(export::give);
     export.checkCoverage();
     return export.findings;
   }

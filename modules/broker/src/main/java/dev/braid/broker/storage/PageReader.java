@@ -84,7 +84,7 @@ public final class PageReader {
   }
 
   /** Finds the offset of the first message that is no older than a time. */
-  void findTime(Lane lane, long millis, Consumer<Optional<Long>> done) {
+  public void findTime(Lane lane, long millis, Consumer<Optional<Long>> done) {
     Optional<Function<Files, StoredRun>> search = search(lane, run -> run.lastMillis() >= millis);
     Function<StoredRun, Long> scan =
         run -> new Scan(run, run.summary().firstOffset(), Long.MAX_VALUE).firstSince(millis);

@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TopicCommand.class,
       ProduceCommand.class,
       ConsumeCommand.class,
+      ReadCommand.class,
       GroupCommand.class,
       LaneCommand.class,
       KeyCommand.class,

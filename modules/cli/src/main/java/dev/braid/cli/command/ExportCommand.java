@@ -1,14 +1,8 @@
 package dev.braid.cli.command;
 
-import dev.braid.protocol.model.Delivery;
 import dev.braid.server.export.FolderExport;
 import dev.braid.view.Units;
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -52,18 +46,15 @@ final class ExportCommand implements Callable<Integer> {
               + " saved.")
   boolean salvage;
 
-  private final OutputStream out =
-      new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
-  private long count;
-
   @Override
   public Integer call() throws IOException {
-    FolderExport.Report report = FolderExport.run(folders, topic, salvage, this::write);
+    MessageLines out = new MessageLines(true);
+    FolderExport.Report report = FolderExport.run(folders, topic, salvage, out::write);
     out.flush();
     report.notes().forEach(it -> System.err.println("note: " + it));
     report.unproven().forEach(it -> System.err.println("unproven: " + it));
     report.missing().forEach(it -> System.err.println("missing: " + it));
-    String exported = "Exported " + Units.count(count, "message");
+    String exported = "Exported " + Units.count(out.count(), "message");
     if (!report.missing().isEmpty()) {
       System.err.println(exported + ", which is not the whole topic.");
       return 1;
@@ -75,15 +66,5 @@ final class ExportCommand implements Callable<Integer> {
     }
     System.err.println(exported + ". None is missing.");
     return 0;
-  }
-
-  private void write(Delivery delivery) {
-    try {
-      out.write(JsonMessages.write(delivery));
-      out.write('\n');
-      count++;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -22,6 +22,11 @@ class Output {
     System.err.println(json ? Json.line(Map.of("warning", what)) : "braid: " + what);
   }
 
+  /** On standard error, for a command whose output is messages. */
+  void note(Object value, String text) {
+    System.err.println(json ? Json.line(value) : text);
+  }
+
   void done(String what) {
     print(Map.of("done", what), what);
   }

@@ -175,7 +175,7 @@ public final class Call implements Link.Listener {
 
   private boolean mayHaveEffect() {
     return ticket.isPresent()
-        || (operation instanceof Operation.OnLane && !(operation instanceof Operation.ReadLane));
+        || (operation instanceof Operation.OnLane && !(operation instanceof Operation.Reading));
   }
 
   /** Whether the problem is the recorded outcome of this ticket, and so of every attempt. */

@@ -1,6 +1,7 @@
 package dev.braid.console.api;
 
 import dev.braid.client.Admin;
+import dev.braid.history.Query;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
 import dev.braid.view.GroupLag;
@@ -10,8 +11,10 @@ import dev.braid.view.Snapshot;
 import dev.braid.view.Timeline;
 import dev.braid.view.TopicRow;
 import dev.braid.view.Trace;
+import dev.braid.view.Units;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -52,9 +55,16 @@ public final class Api {
             now.groupsOf(topic).map(group -> GroupLag.of(now, topic, group).behind()).toList()));
   }
 
-  public byte[] trace(String name, String key, String subKey) {
-    Snapshot now = Snapshot.take(admin.get());
-    return Json.of(Trace.of(now, admin.get(), now.topic(name), key, subKey, SEARCH_TIME));
+  /** Either time may be blank. */
+  public byte[] trace(String name, String key, String subKey, String from, String to) {
+    long now = System.currentTimeMillis();
+    var query =
+        new Query(
+            Optional.of(key),
+            Optional.of(subKey),
+            from.isBlank() ? 0 : Units.parseTime(from.strip(), now),
+            to.isBlank() ? Long.MAX_VALUE : Units.parseTime(to.strip(), now));
+    return Json.of(Trace.of(admin.get(), name, query, SEARCH_TIME));
   }
 
   private synchronized Look look() {

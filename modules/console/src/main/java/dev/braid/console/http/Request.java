@@ -41,6 +41,10 @@ public final class Request {
     return values.getFirst();
   }
 
+  public String parameterOrEmpty(String name) {
+    return target.parameters().containsKey(name) ? parameter(name) : "";
+  }
+
   /** Null without TLS. */
   public SSLSession session() {
     return session;

@@ -69,15 +69,18 @@ export function showLags(groups) {
   byId("lags").replaceChildren(table(groups, columns, "No group reads this topic."));
 }
 
-export function showTrace({ lanes, messages, complete }) {
+export function showTrace({ lanes, messages, complete, dropped_millis: dropped }) {
+  const headers = (message) => message.headers.map(({ name, preview }) => element("div", "dim", `${name}: ${preview}`));
+  const saved = (millis) => Object.assign(span("", text.exactClock(millis)), { title: new Date(millis).toISOString() });
   const columns = [
-    ["Saved", (message) => text.exactClock(message.time_millis), "dim"],
+    ["Saved", (message) => saved(message.time_millis), "dim"],
     ["Lane", (message) => message.lane, "number"],
     ["Offset", (message) => text.count(message.offset), "number"],
-    ["Value", (message) => element("code", "", message.preview), "wide"],
+    ["Value and headers", (message) => span("", element("code", "", message.preview), ...headers(message)), "wide"],
   ];
   byId("trace").replaceChildren(
-    complete ? "" : element("p", "warn", "The search stopped short: there may be earlier messages."),
+    complete ? "" : element("p", "warn", "The search stopped short: there may be earlier messages. Give it times, or use braid read."),
+    dropped ? element("p", "dim", `Messages until ${new Date(dropped).toISOString()} may have expired.`) : "",
     table(messages, columns, `None found in ${text.plural(lanes.length, "lane")}.`, (node, it) => lights(node, [it.lane])),
   );
 }

@@ -1,10 +1,17 @@
 package dev.braid.protocol.model;
 
+import java.util.Comparator;
 import java.util.List;
 
 /** What is fixed about a lane when it is born. */
 public record LaneInfo(
     long id, int topic, Range range, int epoch, List<Long> parents, Origin origin) {
+  /** An order of lanes in which each sub-key's messages keep theirs. */
+  public static final Comparator<LaneInfo> PARENTS_FIRST =
+      Comparator.comparingInt(LaneInfo::epoch)
+          .thenComparingInt(LaneInfo::log)
+          .thenComparingLong(LaneInfo::id);
+
   /**
    * What a lane inherits, and needs in order to merge back.
    *

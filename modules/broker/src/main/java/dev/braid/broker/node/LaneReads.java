@@ -1,0 +1,197 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.storage.PageReader;
+import dev.braid.broker.storage.PageRequest;
+import dev.braid.protocol.model.Era;
+import dev.braid.protocol.model.LaneExtent;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** A leader's answers to those who read its lanes outside any group. */
+final class LaneReads {
+  /** A search that finds nothing goes on for this many reads, which is about a million offsets. */
+  private static final int SEARCH_READS = 32;
+
+  private static final long SEARCH_NANOS = 250 * Clock.MILLISECOND;
+
+  /** While more searches than this are under way, each makes only one read. */
+  private static final int LONG_SEARCHES = 2;
+
+  private static final Result DAMAGED =
+      Result.Failed.of(Problem.Code.UNAVAILABLE, "a damaged file is being repaired");
+
+  private final LeaderContext context;
+  private final PageReader reader;
+  private int searches;
+
+  LaneReads(LeaderContext context) {
+    this.context = context;
+    this.reader = new PageReader(context.replica());
+  }
+
+  void perform(Operation.Reading operation, Consumer<Result> done) {
+    long id = operation.lane();
+    Lane lane = context.lanes().get(id);
+    if (lane == null) {
+      done.accept(absenceOf(operation));
+      return;
+    }
+    switch (operation) {
+      case Operation.ReadLane read -> read(lane, read, done);
+      case Operation.SearchLane search -> search(lane, search, done);
+      case Operation.LocateTimes locate -> locate(lane, locate, done);
+    }
+  }
+
+  private Result absenceOf(Operation.Reading operation) {
+    long id = operation.lane();
+    boolean gone = context.lanes().isGone(id);
+    boolean listed = context.metadata().lineage().hasLane(id);
+    Problem.Code code;
+    if (operation instanceof Operation.ReadLane) {
+      code = !gone && listed ? Problem.Code.UNAVAILABLE : Problem.Code.INVALID;
+    } else if (gone) {
+      code = Problem.Code.OVERTAKEN;
+    } else {
+      code =
+          listed || context.lanes().mayCome(id) ? Problem.Code.UNAVAILABLE : Problem.Code.INVALID;
+    }
+    return Result.Failed.of(code, "there is no lane " + id);
+  }
+
+  private void read(Lane lane, Operation.ReadLane read, Consumer<Result> done) {
+    long asked = read.offset() == Operation.ReadLane.END ? lane.end() : read.offset();
+    readPage(lane, read.range(), Math.max(asked, lane.index().start()), lane.end(), done);
+  }
+
+  private void readPage(Lane lane, Range range, long from, long to, Consumer<Result> done) {
+    if (from >= to) {
+      done.accept(new Result.Messages(new Page(lane.id(), from, from, new byte[0])));
+    } else {
+      reader.read(
+          lane,
+          PageRequest.onePage(lane.id(), range, from, to, 0),
+          pages ->
+              done.accept(
+                  pages.<Result>map(it -> new Result.Messages(it.first())).orElse(DAMAGED)));
+    }
+  }
+
+  private void search(Lane lane, Operation.SearchLane search, Consumer<Result> done) {
+    if (search.from() < lane.index().start()) {
+      done.accept(
+          Result.Failed.of(
+              Problem.Code.OVERTAKEN,
+              "retention has dropped offset " + search.from() + " of lane " + lane.id()));
+      return;
+    }
+    long to = Math.min(search.to(), lane.end());
+    long deadline = context.nanos() + SEARCH_NANOS;
+    searches++;
+    readPage(
+        lane,
+        search.range(),
+        search.from(),
+        to,
+        new Consumer<>() {
+          private int reads;
+
+          @Override
+          public void accept(Result result) {
+            if (result instanceof Result.Messages(Page page)
+                && page.items().length == 0
+                && page.to() < to
+                && ++reads < SEARCH_READS
+                && context.nanos() < deadline
+                && mayGoOn(lane, page.to())) {
+              readPage(lane, search.range(), page.to(), to, this);
+            } else {
+              searches--;
+              done.accept(result);
+            }
+          }
+        });
+  }
+
+  private boolean mayGoOn(Lane lane, long offset) {
+    return searches <= LONG_SEARCHES && isCurrent(lane) && offset >= lane.index().start();
+  }
+
+  private boolean isCurrent(Lane lane) {
+    return !context.isOver() && context.lanes().get(lane.id()) == lane;
+  }
+
+  /** All but the two offsets is of the moment of the question. */
+  private void locate(Lane lane, Operation.LocateTimes locate, Consumer<Result> done) {
+    long start = lane.index().start();
+    long end = lane.end();
+    long latest = lane.seal().map(Seal::timeMillis).orElse(context.lanes().clock().timeMillis());
+    long dropped = Era.timeOfDay(start < end ? lane.index().millisAt(start) : latest);
+    long born = Era.timeOfDay(lane.birth().timeMillis());
+    boolean closed = lane.isSealed() || lane.isFrozen();
+    List<LaneInfo> children = lane.seal().map(Seal::children).orElse(List.of());
+    BiConsumer<Long, Long> answer =
+        (from, to) ->
+            done.accept(
+                new Result.Extent(
+                    new LaneExtent(
+                        start,
+                        Math.min(from, end),
+                        Math.min(to, end),
+                        end,
+                        born,
+                        dropped,
+                        closed,
+                        children)));
+    int era = start == end ? 0 : Era.of(lane.index().millisAt(start));
+    if (start == end || era != Era.of(context.lanes().clock().timeMillis())) {
+      answer.accept(start, end); // A time of day may come twice in it.
+    } else {
+      find(
+          lane,
+          Era.logMillis(era, locate.fromMillis()),
+          done,
+          from ->
+              find(
+                  lane,
+                  Era.logMillis(era, locate.toMillis()),
+                  done,
+                  to -> answer.accept(from, to)));
+    }
+  }
+
+  /** Finds the offset of the first message that is no older than a time. */
+  private void find(Lane lane, long logMillis, Consumer<Result> failed, LongConsumer found) {
+    long start = lane.index().start();
+    if (lane.index().offsetBefore(logMillis) >= lane.end()) {
+      found.accept(lane.end());
+    } else if (lane.index().millisAt(start) >= logMillis) {
+      found.accept(start);
+    } else {
+      reader.findTime(
+          lane,
+          logMillis,
+          offset -> {
+            if (!isCurrent(lane) || lane.index().start() != start) {
+              failed.accept(
+                  Result.Failed.of(
+                      Problem.Code.UNAVAILABLE, "lane " + lane.id() + " changed meanwhile"));
+            } else {
+              offset.ifPresentOrElse(found::accept, () -> failed.accept(DAMAGED));
+            }
+          });
+    }
+  }
+}

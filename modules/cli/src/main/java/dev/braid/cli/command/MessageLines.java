@@ -1,0 +1,74 @@
+package dev.braid.cli.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Message;
+import dev.braid.view.Printable;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Locale;
+import java.util.StringJoiner;
+
+/** Whole messages on standard output, one a line. */
+final class MessageLines {
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+  /** Not a PrintStream, which would hide a failure. */
+  private final OutputStream out =
+      new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+
+  private final boolean json;
+  private long count;
+
+  MessageLines(boolean json) {
+    this.json = json;
+  }
+
+  void write(Delivery delivery) {
+    try {
+      out.write(Lines.ended(json ? JsonMessages.write(delivery) : text(delivery).getBytes(UTF_8)));
+      count++;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String text(Delivery delivery) {
+    Message message = delivery.message();
+    var line = new StringJoiner("\t");
+    line.add(TIME.format(Instant.ofEpochMilli(delivery.timeMillis())))
+        .add(delivery.id().toString());
+    line.add(printable(message.key())).add(printable(message.subKey()));
+    line.add(Printable.of(message.value()));
+    message
+        .headers()
+        .forEach((name, value) -> line.add(printable(name) + "=" + Printable.of(value)));
+    return line.toString();
+  }
+
+  private static String printable(String text) {
+    return Printable.of(text.getBytes(UTF_8));
+  }
+
+  void flush() {
+    try {
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  long count() {
+    return count;
+  }
+}

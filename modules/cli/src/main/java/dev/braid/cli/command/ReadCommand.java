@@ -1,0 +1,194 @@
+package dev.braid.cli.command;
+
+import dev.braid.history.Bookmark;
+import dev.braid.history.LiveLanes;
+import dev.braid.history.LiveReader;
+import dev.braid.history.Query;
+import dev.braid.history.Receiver;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.port.Clock;
+import dev.braid.view.Units;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "read",
+    description = {
+      "Prints the messages of a topic, a key or a sub-key between two times, each sub-key in"
+          + " order.",
+      "It joins no group, and commits nothing. Standard error says what span it covered."
+    },
+    exitCodeListHeading = "It ends with:%n",
+    exitCodeList = {
+      "0:it printed all that it says it covered, or reached --count",
+      "1:it failed, or it names messages that expired before it came to them"
+    })
+final class ReadCommand implements Callable<Integer>, Receiver {
+  private static final String TIMES =
+      "a time with its zone, such as 2027-01-08T14:00:00Z, or an age, such as 15m.";
+  private static final long PROGRESS_NANOS = 2 * Clock.SECOND;
+
+  @Parameters(paramLabel = "TOPIC")
+  String topic;
+
+  @Option(names = "--key", paramLabel = "KEY", description = "Only this key's messages.")
+  Optional<String> key = Optional.empty();
+
+  @Option(
+      names = "--sub-key",
+      paramLabel = "SUB-KEY",
+      description = "Only this sub-key of the key.")
+  Optional<String> subKey = Optional.empty();
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      description = "The earliest: " + TIMES + " Default: beginning")
+  String from = "beginning";
+
+  @Option(
+      names = "--to",
+      paramLabel = "TIME",
+      description = "Only what is earlier than this. Default: end")
+  String to = "end";
+
+  @Option(names = "--count", paramLabel = "N", description = "Stops after this many messages.")
+  long count = Long.MAX_VALUE;
+
+  @Option(
+      names = "--bookmark",
+      paramLabel = "FILE",
+      description = "Keeps its place in this file, so that the same command goes on from there.")
+  Optional<Path> bookmarkPath = Optional.empty();
+
+  @Mixin ClusterOptions cluster;
+
+  private Optional<BookmarkFile> file;
+  private Bookmark bookmark;
+  private MessageLines lines;
+  private CompletableFuture<Void> stop;
+  private long progressAt = System.nanoTime() + PROGRESS_NANOS;
+  private boolean hasGap;
+
+  @Override
+  public Integer call() throws IOException {
+    if (count < 1) {
+      throw new IllegalArgumentException("--count must be 1 or more");
+    }
+    long now = System.currentTimeMillis();
+    var fresh =
+        new Bookmark(new Query(key, subKey, Units.parseTime(from, now), Units.parseTime(to, now)));
+    file = bookmarkPath.map(path -> new BookmarkFile(path, options()));
+    bookmark = file.isPresent() ? file.get().read().orElse(fresh) : fresh;
+    lines = new MessageLines(cluster.json);
+    save();
+    try (StopSignal signal = new StopSignal()) {
+      stop = signal.received();
+      boolean finished;
+      try {
+        finished = read();
+      } finally {
+        save();
+      }
+      report(finished);
+    }
+    return hasGap ? 1 : 0;
+  }
+
+  private boolean read() {
+    return cluster.ask(
+        admin -> LiveReader.read(new LiveLanes(admin, topic, bookmark.query()), bookmark, this));
+  }
+
+  /** As they were given: an age stands for the time that it meant in the first run. */
+  private List<String> options() {
+    List<String> words = new ArrayList<>(List.of(topic, "--from", from, "--to", to));
+    key.ifPresent(it -> words.addAll(List.of("--key", it)));
+    subKey.ifPresent(it -> words.addAll(List.of("--sub-key", it)));
+    return words;
+  }
+
+  /** The output comes first, so a crash may repeat lines, and skips none. */
+  private void save() {
+    lines.flush();
+    file.ifPresent(it -> it.write(bookmark));
+  }
+
+  @Override
+  public void onMessage(Delivery delivery) {
+    lines.write(delivery);
+  }
+
+  @Override
+  public void onMissing(String which) {
+    hasGap = true;
+    cluster.warn("missing: " + which + ": retention dropped them before they were read");
+  }
+
+  @Override
+  public boolean wantsMore(double share) {
+    if (System.nanoTime() - progressAt > 0) {
+      save();
+      progressAt = System.nanoTime() + PROGRESS_NANOS;
+      cluster.note(
+          Map.of("progress", share, "messages", lines.count()),
+          (int) (100 * share) + "% searched, " + Units.count(lines.count(), "message") + " so far");
+    }
+    return lines.count() < count && !stop.isDone();
+  }
+
+  /** Either time is null if nothing limits it. */
+  private record Summary(
+      long messages,
+      boolean finished,
+      boolean gaps,
+      String from,
+      String to,
+      boolean earlierExpired) {}
+
+  private void report(boolean finished) {
+    Query query = bookmark.query();
+    boolean expired = bookmark.droppedMillis() > 0;
+    long since = expired ? bookmark.droppedMillis() + 1 : query.fromMillis();
+    long until = query.toMillis();
+    var summary =
+        new Summary(
+            lines.count(), finished, hasGap, time(Math.min(since, until)), time(until), expired);
+    String text = "Read " + Units.count(lines.count(), "message");
+    if (!finished) {
+      text +=
+          ", and stopped short. "
+              + (file.isPresent()
+                  ? "The same command goes on."
+                  : "With --bookmark, it can be continued.");
+    } else if (since >= until) {
+      text += ". It covered no span of time in full.";
+    } else {
+      text +=
+          (hasGap ? ": all but those missing, from " : ": all from ")
+              + Objects.requireNonNullElse(summary.from, "the topic's beginning")
+              + " until "
+              + Objects.requireNonNullElse(summary.to, "this read began")
+              + ".";
+    }
+    cluster.note(summary, text + (expired ? " Earlier messages may have expired." : ""));
+  }
+
+  private static String time(long millis) {
+    return millis == 0 || millis > System.currentTimeMillis()
+        ? null
+        : Instant.ofEpochMilli(millis).toString();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.braid.history;
+
+import java.util.List;
+
+/** How far one query has been read. Readers keep it in step with what they have given. */
+public final class Bookmark {
+  /**
+   * Its stored form.
+   *
+   * @param clusterId with {@code topic}, what it is a bookmark in; or 0 before the first read
+   * @param manifest the first of an archive's manifests that has not been read whole
+   * @param inManifest how many of that manifest's messages have been read
+   */
+  public record Image(
+      long clusterId,
+      int topic,
+      Query query,
+      long droppedMillis,
+      long manifest,
+      long inManifest,
+      List<Offsets.Row> given) {}
+
+  private final Query query;
+  private final Offsets given;
+  private long clusterId;
+  private int topic;
+  private long droppedMillis;
+  private long manifest;
+  private long inManifest;
+
+  public Bookmark(Query query) {
+    this(new Image(0, 0, query, 0, 0, 0, List.of()));
+  }
+
+  public Bookmark(Image image) {
+    clusterId = image.clusterId;
+    topic = image.topic;
+    query = image.query;
+    droppedMillis = image.droppedMillis;
+    manifest = image.manifest;
+    inManifest = image.inManifest;
+    given = Offsets.of(image.given);
+  }
+
+  public Image image() {
+    return new Image(clusterId, topic, query, droppedMillis, manifest, inManifest, given.rows());
+  }
+
+  public Query query() {
+    return query;
+  }
+
+  /** Nothing below these is still to be given. */
+  public Offsets given() {
+    return given;
+  }
+
+  /** Ties it to one topic of one cluster, and says whether it was new. */
+  public boolean bindTo(long otherCluster, int otherTopic) {
+    boolean isNew = clusterId == 0;
+    if (!isNew && (clusterId != otherCluster || topic != otherTopic)) {
+      throw new IllegalArgumentException(
+          "what has been read so far is of another cluster, or of an earlier topic of this name");
+    }
+    clusterId = otherCluster;
+    topic = otherTopic;
+    return isNew;
+  }
+
+  /** The time of day up to which wanted messages may have expired before the first read; or 0. */
+  public long droppedMillis() {
+    return droppedMillis < query.fromMillis() ? 0 : droppedMillis;
+  }
+
+  public void noteDropped(long millis) {
+    droppedMillis = Math.max(droppedMillis, millis);
+  }
+
+  public long manifest() {
+    return manifest;
+  }
+
+  public long inManifest() {
+    return inManifest;
+  }
+
+  public void moveTo(long newManifest, long messages) {
+    manifest = newManifest;
+    inManifest = messages;
+  }
+}

@@ -1,0 +1,196 @@
+package dev.braid.history;
+
+import dev.braid.client.Admin;
+import dev.braid.client.BraidException;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.LaneExtent;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.wire.Problem;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** The lanes of a running cluster that may hold a query's messages, and the offsets to read. */
+public final class LiveLanes {
+  private static final int CONCURRENT_CALLS = 8;
+  private static final int MOST_ROUNDS = 50;
+
+  /** One lane, as its leader described it. */
+  public record Located(LaneInfo lane, LaneExtent extent) {
+    public long id() {
+      return lane.id();
+    }
+  }
+
+  private final Admin admin;
+  private final Query query;
+  private final Range range;
+  private final long clusterId;
+  private final TopicInfo topic;
+  private final Map<Long, Located> located = new HashMap<>();
+  private final Set<Long> asked = new HashSet<>();
+
+  /** Asks each lane's leader. What the lanes then hold is a prefix of every sub-key. */
+  public LiveLanes(Admin admin, String topicName, Query query) {
+    ClusterView cached = admin.cachedCluster();
+    ClusterView view = cached.topic(topicName).isPresent() ? cached : admin.cluster();
+    this.admin = admin;
+    this.query = query;
+    this.range = query.range();
+    this.clusterId = view.clusterId();
+    this.topic =
+        view.topic(topicName)
+            .orElseThrow(
+                () -> new IllegalArgumentException("there is no topic '" + topicName + "'"));
+    List<LaneInfo> next = view.lanes().stream().filter(this::isNew).toList();
+    for (int round = 0; !next.isEmpty() && round < MOST_ROUNDS; round++) {
+      next.stream()
+          .gather(Gatherers.mapConcurrent(CONCURRENT_CALLS, it -> Map.entry(it.id(), locate(it))))
+          .forEach(it -> located.compute(it.getKey(), (_, _) -> it.getValue().orElse(null)));
+      next = unsettled();
+    }
+    if (!next.isEmpty() || !ownEveryPosition()) {
+      throw new IllegalStateException(
+          "the nodes do not agree on the lanes of topic '" + topicName + "': try again");
+    }
+  }
+
+  private boolean isNew(LaneInfo lane) {
+    return lane.topic() == topic.id() && lane.range().overlaps(range) && asked.add(lane.id());
+  }
+
+  /** Empty if it has been retired. */
+  private Optional<Located> locate(LaneInfo lane) {
+    return unlessExpired(() -> admin.locateTimes(lane.id(), query.fromMillis(), query.toMillis()))
+        .map(extent -> new Located(lane, extent));
+  }
+
+  /**
+   * Children that the directory lacked; and lanes that were open when they were asked, though a
+   * later lane has their positions. Those may have grown since, which would leave a gap.
+   */
+  private List<LaneInfo> unsettled() {
+    Set<Long> parents = parents();
+    List<LaneInfo> children =
+        located.values().stream()
+            .flatMap(it -> it.extent.children().stream())
+            .filter(this::isNew)
+            .toList();
+    Stream<LaneInfo> overtaken =
+        located.values().stream()
+            .filter(it -> it.extent.children().isEmpty())
+            .filter(
+                it ->
+                    (!it.extent.closed() && parents.contains(it.id()))
+                        || children.stream()
+                            .anyMatch(child -> child.range().overlaps(it.lane.range())))
+            .map(Located::lane);
+    return Stream.concat(children.stream(), overtaken).toList();
+  }
+
+  private Set<Long> parents() {
+    return located.values().stream()
+        .flatMap(it -> it.lane.parents().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** They do not if the directory was so old that it named only retired lanes. */
+  private boolean ownEveryPosition() {
+    long owned = range.start();
+    for (Range each :
+        located.values().stream()
+            .filter(it -> it.extent.children().isEmpty())
+            .map(it -> it.lane.range())
+            .sorted(Comparator.comparingLong(Range::start))
+            .toList()) {
+      owned = each.start() <= owned ? Math.max(owned, each.end()) : owned;
+    }
+    return owned >= range.end();
+  }
+
+  public long clusterId() {
+    return clusterId;
+  }
+
+  public TopicInfo topic() {
+    return topic;
+  }
+
+  public List<Located> parentsFirst() {
+    return located.values().stream()
+        .sorted(Comparator.comparing(Located::lane, LaneInfo.PARENTS_FIRST))
+        .toList();
+  }
+
+  /** The parents of these lanes that retention has removed, or that have no wanted position. */
+  Set<Long> absentParents() {
+    return parents().stream().filter(id -> !located.containsKey(id)).collect(Collectors.toSet());
+  }
+
+  /** Whether some of a lane's wanted positions were in a parent that retention has removed. */
+  boolean lacksAParent(Located child) {
+    Range wanted = rangeIn(child);
+    long covered =
+        child.lane.parents().stream()
+            .map(located::get)
+            .filter(it -> it != null && it.lane.range().overlaps(wanted))
+            .mapToLong(it -> it.lane.range().intersect(wanted).width())
+            .sum();
+    return !child.lane.parents().isEmpty() && covered < wanted.width();
+  }
+
+  /** The time of day up to which retention may have dropped wanted messages; or 0. */
+  public long droppedMillis() {
+    long millis = 0;
+    for (Located each : located.values()) {
+      millis = Math.max(millis, each.extent.start() > 0 ? each.extent.droppedMillis() : 0);
+      millis = Math.max(millis, lacksAParent(each) ? each.extent.bornMillis() : 0);
+    }
+    return millis < query.fromMillis() ? 0 : millis;
+  }
+
+  Range rangeIn(Located lane) {
+    return lane.lane.range().intersect(range);
+  }
+
+  /** The next wanted positions between two offsets. Empty if retention has dropped the first. */
+  public Optional<Page> search(Located lane, long from, long to) {
+    Optional<Page> page = unlessExpired(() -> admin.searchLane(lane.id(), range, from, to));
+    if (page.isPresent() && page.get().to() <= from) {
+      throw new IllegalStateException(
+          "the node that leads lane "
+              + lane.id()
+              + " has yet to reach offset "
+              + from
+              + ": try again");
+    }
+    return page;
+  }
+
+  /** The first offset that the lane still has; or {@link Offsets#FINISHED}, if it is retired. */
+  long startNow(Located lane) {
+    return locate(lane.lane).map(it -> it.extent.start()).orElse(Offsets.FINISHED);
+  }
+
+  private static <T> Optional<T> unlessExpired(Supplier<T> call) {
+    try {
+      return Optional.of(call.get());
+    } catch (BraidException e) {
+      if (e.code() != Problem.Code.OVERTAKEN) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+}
