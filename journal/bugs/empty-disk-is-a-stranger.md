@@ -23,16 +23,7 @@ To let them admit a stranger that says it is empty was not built: they would the
 ## Cost
 
 The stop still lasts about 10 s. If the copy has admitted a disk that the others know nothing of, they still refuse its testimony.
-If both others are old copies, they now reopen from those, as they already did when the empty disk copied from them first.
-
-A second reader, a model, found no way for the fix to lose a message of a log with two surviving disks. It left two leads, and ran neither:
-
-- **Beside two old copies, a stop becomes a loss.** Let nodes 1 and 2 go back to copies made since their last start, and node 3 start with its volume unmounted, and copy a later term from node 4.
-  They used to wait, and node 3's own disk could come back with every message. Now their logs reopen after 10 s, without what was acknowledged since the copies.
-  That is [outside the promise](../../docs/guarantees.md#1-saved). But node 3 had a sign of it, and sets that aside with no warning and no mark.
-- **A disk with logs can pass for empty.** The code asks that no replica be open, and `Replica.distrust` shuts them all just as a fenced disk takes an incarnation that is not admitted.
-  One tick at that moment sets `withholds`, if the other conditions hold. It stays set when the logs reopen, and an answer from a controller of another history does not clear it.
-  Meanwhile the disk names no history, so it passes `isStranger` and `hasForked`, which keep another history's epochs from the logs. The code should ask what the disk held once it was read, and a test should fence such a disk.
+This fix could at first [lose messages](withheld-directory-loses.md), beside two old copies.
 
 ## Test
 

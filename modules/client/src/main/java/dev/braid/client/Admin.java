@@ -38,6 +38,15 @@ public interface Admin extends AutoCloseable {
    */
   List<NodeReport> inspect(ClusterView view);
 
+  /**
+   * Founds a cluster on empty nodes that are running, and returns once it has a controller. Its
+   * first three seeds must all answer. With fewer than three nodes it keeps one copy for ever.
+   *
+   * @param nodes how many nodes must be up before the first logs are placed
+   * @return false if the nodes have a cluster already, which is left as it is
+   */
+  boolean foundCluster(int nodes);
+
   void createTopic(String topic, int lanes, TopicSettings settings);
 
   /** Changes the given settings, and leaves the others as they are. */

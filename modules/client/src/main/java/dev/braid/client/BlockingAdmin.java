@@ -2,6 +2,7 @@ package dev.braid.client;
 
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.Founder;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
@@ -77,6 +78,21 @@ final class BlockingAdmin implements Admin {
         .map(result -> ((Result.Report) result).report())
         .filter(report -> !report.isForeignTo(view))
         .toList();
+  }
+
+  @Override
+  public boolean foundCluster(int nodes) {
+    try {
+      expect(
+          start(end -> Founder.start(host, contact, nodes, Waits.nanos(timeout), end)).join(),
+          Result.Done.class);
+      return true;
+    } catch (BraidException e) {
+      if (e.code() != Problem.Code.ALREADY_EXISTS) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   @Override
@@ -256,12 +272,16 @@ final class BlockingAdmin implements Admin {
   }
 
   private CompletableFuture<Result> start(Contact nodes, Operation operation, Duration limit) {
+    return start(end -> Call.start(host, nodes, operation, Waits.nanos(limit), end));
+  }
+
+  private CompletableFuture<Result> start(Consumer<Consumer<Result>> exchange) {
     Waits.requireOff(host.loop(), "an admin's operation");
     CompletableFuture<Result> result = new CompletableFuture<>();
     Consumer<Result> end = result::complete;
     operations.add(end);
     var unused = result.thenRun(() -> operations.remove(end));
-    host.loop().execute(() -> Call.start(host, nodes, operation, Waits.nanos(limit), end));
+    host.loop().execute(() -> exchange.accept(end));
     return result;
   }
 

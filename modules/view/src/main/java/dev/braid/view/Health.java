@@ -61,10 +61,11 @@ public record Health(
     boolean isFounded = logs.stream().anyMatch(log -> log.id != Ids.CONTROLLER_LOG);
     if (logs.isEmpty()) {
       problems.add(
-          "no node that answers knows its cluster: check the seeds, and --format if it is new");
+          "no node that answers knows its cluster: check the seeds, or if it is new, run"
+              + " 'braid cluster init'");
     } else if (!isFounded) {
       problems.add(
-          "there is no log for messages yet: the founding waits for as many nodes as --format said,"
+          "there is no log for messages yet: the founding waits for as many nodes as it was told,"
               + " each with a 'machine' of its own");
     }
     foreign.forEach(

@@ -268,7 +268,10 @@ final class RuleAuthorizer implements Authorizer {
           access.metadata().topics().stream().anyMatch(this::administers)
               ? ALLOWED
               : need(Action.OBSERVE, Rules.ALL); // It is censored.
-      case Operation.Vouch _, Operation.DrainNode _, Operation.RaiseFormat _ ->
+      case Operation.Vouch _,
+          Operation.FoundCluster _,
+          Operation.DrainNode _,
+          Operation.RaiseFormat _ ->
           need(Action.ADMINISTER, Rules.ALL);
       case Operation.CreateTopic it -> need(Action.ADMINISTER, it.topic());
       case Operation.AlterTopic it -> need(Action.ADMINISTER, it.topic());

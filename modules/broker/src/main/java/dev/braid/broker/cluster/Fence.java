@@ -7,7 +7,9 @@ import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -48,6 +50,9 @@ public final class Fence {
   private boolean controllerAnswers;
   private boolean controllerLost;
   private boolean withholds;
+
+  /** The last node of any cluster that dialled this one before it knew its own; or null. */
+  private NodeInfo memberThatDialled;
 
   /** Incarnations that this node has admitted ahead of the controller, by node. */
   private final Map<Integer, Change.NodeAdmitted> promises = new TreeMap<>();
@@ -94,8 +99,8 @@ public final class Fence {
    * stranger to them, and they cannot reopen without it. So until a controller answers, it acts as
    * if it had copied nothing.
    */
-  public void withholdIfAStrangerToAll(int self, boolean empty) {
-    if (!empty || !controllerLost) {
+  public void withholdIfAStrangerToAll(int self, BooleanSupplier empty) {
+    if (!controllerLost || !empty.getAsBoolean()) {
       return;
     }
     List<Integer> voters = controllersVoters();
@@ -116,7 +121,7 @@ public final class Fence {
   }
 
   /** Whether this node must pass its copy of the metadata to no other. */
-  boolean withholds() {
+  public boolean withholds() {
     return withholds;
   }
 
@@ -141,7 +146,14 @@ public final class Fence {
     if (sender.clusterId() == clusterId()) {
       votersMet.put(sender.node().id(), sender);
       votersMet.keySet().retainAll(controllersVoters());
+    } else if (clusterId() == 0) {
+      memberThatDialled = sender.node();
     }
+  }
+
+  /** Such a node shows that this one has lost its disk, and is not new. */
+  public Optional<NodeInfo> memberThatDialled() {
+    return Optional.ofNullable(memberThatDialled);
   }
 
   void onSeedIn(long clusterId) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -52,6 +53,7 @@ public final class Controller implements StateMachine {
   private final Replica replica;
   private final Restarts restarts;
   private final Runnable onNews;
+  private final IntSupplier foundingNodes;
   private final QuorumReadReplies readReplies;
   private ClusterMetadata metadata;
   private Receipts receipts = new Receipts();
@@ -62,7 +64,12 @@ public final class Controller implements StateMachine {
 
   /** Calls {@code onNews} when this replica takes the lead. */
   public Controller(
-      NodeContext node, Function<StateMachine, Replica> replicas, Epochs epochs, Runnable onNews) {
+      NodeContext node,
+      Function<StateMachine, Replica> replicas,
+      Epochs epochs,
+      Runnable onNews,
+      IntSupplier foundingNodes) {
+    this.foundingNodes = foundingNodes;
     this.restarts = new Restarts(node.id(), epochs);
     this.node = node;
     this.onNews = onNews;
@@ -205,7 +212,8 @@ public final class Controller implements StateMachine {
 
   @Override
   public void onLeading() {
-    leader = new ControllerLeader(node, replica, metadata, receipts, restarts);
+    leader =
+        new ControllerLeader(node, replica, metadata, receipts, restarts, foundingNodes.getAsInt());
     onNews.run();
   }
 

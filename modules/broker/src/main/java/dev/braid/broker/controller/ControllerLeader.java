@@ -57,6 +57,7 @@ final class ControllerLeader {
   private final ClusterMetadata metadata;
   private final Receipts receipts;
   private final Restarts restarts;
+  private final int foundingNodes;
   private final Adoptions adoptions;
   final StartTimes starts;
   final RefusedNodes refused = new RefusedNodes();
@@ -101,7 +102,9 @@ final class ControllerLeader {
       Replica replica,
       ClusterMetadata metadata,
       Receipts receipts,
-      Restarts restarts) {
+      Restarts restarts,
+      int foundingNodes) {
+    this.foundingNodes = foundingNodes;
     this.restarts = restarts;
     this.node = node;
     this.replica = replica;
@@ -243,7 +246,7 @@ final class ControllerLeader {
           new Change.Founded(
               node.host().random().nextLong(1, Long.MAX_VALUE),
               founders.size(),
-              Math.max(founders.size(), node.settings().formatNodes())));
+              Math.max(founders.size(), foundingNodes)));
       changes.add(new Change.LogPlaced(Ids.CONTROLLER_LOG, founders));
       changes.addAll(FormatUpgrade.ofFounding());
     } else if (lost.isPresent()) {

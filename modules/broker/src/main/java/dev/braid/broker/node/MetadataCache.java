@@ -52,6 +52,8 @@ public final class MetadataCache {
   private final CatalogGate gate;
   private final Offers offers;
   final SplitNews splits;
+  final Founding founding;
+  final OldCopyCheck oldCopies;
   private Replicas replicas;
   private LogLoads loads = LogLoads.UNKNOWN;
   private int controller = Ids.NO_NODE;
@@ -77,6 +79,8 @@ public final class MetadataCache {
     this.gate = new CatalogGate(metadata);
     this.offers = new Offers(node, this::isAnswered);
     this.splits = new SplitNews(node);
+    this.founding = new Founding(node);
+    this.oldCopies = new OldCopyCheck(node);
     this.startedAt = node.nanos();
   }
 
@@ -122,7 +126,8 @@ public final class MetadataCache {
 
   /** Whether the {@link CatalogGate} does. If this copy is behind, it asks the sender for news. */
   boolean admits(int from, PeerMessage.OfLog message) {
-    if (message.fromGeneration() > metadata.version() && awaitsOwnReplica()) {
+    if (!oldCopies.admits(from, message)
+        || (message.fromGeneration() > metadata.version() && awaitsOwnReplica())) {
       return false;
     } else if (gate.admits(from, message)) {
       return true;
@@ -160,7 +165,7 @@ public final class MetadataCache {
     long now = node.nanos();
     fence.setControllerAnswers(isAnswered());
     fence.setControllerLost(now - (answeredAt == 0 ? startedAt : answeredAt) > LONG_LOST_NANOS);
-    fence.withholdIfAStrangerToAll(node.id(), replicas.all().noneMatch(Replica::isOpen));
+    fence.withholdIfAStrangerToAll(node.id(), replicas::areEmpty);
     replicas
         .controller()
         .map(Controller::metadata)
@@ -172,9 +177,7 @@ public final class MetadataCache {
     if (now >= beatAt || metadata.version() == 0) {
       beat();
     }
-    if (metadata.version() == 0 && node.settings().formatNodes() > 0) {
-      format();
-    }
+    founding.tick(replicas);
     saveIfDue(now);
   }
 
@@ -242,18 +245,6 @@ public final class MetadataCache {
           }
           then.run();
         });
-  }
-
-  private void format() {
-    List<Address> seeds = node.settings().seeds();
-    int count = Math.min(seeds.size(), node.settings().formatNodes()) >= FOUNDERS ? FOUNDERS : 1;
-    List<Integer> founders =
-        seeds.isEmpty()
-            ? List.of(node.id())
-            : seeds.stream().limit(count).map(node.peers()::nodeAt).toList();
-    if (!founders.contains(Ids.NO_NODE) && founders.stream().distinct().count() == count) {
-      replicas.found(founders.stream().map(id -> new ReplicaId(id, 0)).toList());
-    }
   }
 
   /** There is news that should not wait for the next heartbeat. */

@@ -20,8 +20,9 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "cluster",
-    description = "Starts and stops a local cluster; checks, upgrades or restores any cluster.",
-    subcommands = RestoreCommand.class)
+    description =
+        "Starts and stops a local cluster; founds, checks, upgrades or restores any cluster.",
+    subcommands = {InitCommand.class, RestoreCommand.class})
 final class ClusterCommand {
   private static final int DEFAULT_NODES = 3;
   private static final int REPLICAS = 3;

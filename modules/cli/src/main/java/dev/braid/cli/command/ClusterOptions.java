@@ -46,6 +46,10 @@ final class ClusterOptions extends Output {
         seeds != null ? seeds : Latest.SEEDS.read().orElse(Setting.DEFAULT_ADDRESS));
   }
 
+  Duration timeout() {
+    return timeout;
+  }
+
   Braid connect() {
     Braid.Builder builder = Braid.builder().seeds(seeds()).timeout(timeout);
     Optional.ofNullable(credentials).or(this::localCredentials).ifPresent(builder::credentials);
