@@ -40,8 +40,10 @@ final class PendingSend extends Send implements Runnable {
   /** Whether the core owes it an answer. Used only on the loop. */
   boolean isInCore;
 
-  PendingSend(BufferedProducer producer, long counter, byte[] record, long deadlineNanos) {
+  PendingSend(
+      BufferedProducer producer, long counter, byte[] record, long madeAt, long deadlineNanos) {
     super(record, deadlineNanos);
+    this.madeAt = madeAt;
     this.producer = producer;
     this.counter = counter;
     this.bytes = record.length + SendBuffer.SEND_OVERHEAD_BYTES;

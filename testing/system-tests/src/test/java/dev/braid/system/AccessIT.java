@@ -127,7 +127,7 @@ class AccessIT {
       assertThatThrownBy(() -> assertUnwelcome(forged, hello(2, ""), ""))
           .isInstanceOf(IOException.class);
       try (Wire wire = greeted(node)) {
-        wire.frame(PeerMessage.CODEC.encode(new PeerMessage.Relayed(false, List.of())));
+        wire.frame(PeerMessage.CODEC.encode(new PeerMessage.Relayed(false, 0, List.of())));
         assertThat(wire.next()).isInstanceOf(Reply.Goodbye.class);
       }
       load.split("merchant-1");

@@ -47,7 +47,7 @@ public record Timeline(
   private static final String FILE = "timeline.json";
 
   public Timeline {
-    counts = Objects.requireNonNullElse(counts, new Counts(Map.of(), Map.of()));
+    counts = Objects.requireNonNullElse(counts, new Counts(Map.of(), Map.of(), List.of()));
   }
 
   /**
@@ -55,8 +55,16 @@ public record Timeline(
    *
    * @param measured from the end of the warm-up until the producers stop
    * @param whole from the first send until the drain ends
+   * @param traces those of sampled messages, from each look at the brokers to the next
    */
-  public record Counts(Map<String, Long> measured, Map<String, Long> whole) {}
+  public record Counts(Map<String, Long> measured, Map<String, Long> whole, List<Rise> traces) {
+    public Counts {
+      traces = Objects.requireNonNullElse(traces, List.of());
+    }
+  }
+
+  /** By how much counters rose between two times. */
+  public record Rise(long from, long to, Map<String, Long> counts) {}
 
   /** When a run was stopped, and whether its groups had finished by then. Its reread had not. */
   public record Stop(long at, boolean drained) {}

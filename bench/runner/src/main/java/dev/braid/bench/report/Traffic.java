@@ -2,6 +2,7 @@ package dev.braid.bench.report;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.bench.history.Timeline;
+import dev.braid.protocol.model.NodeReport;
 import java.util.Map;
 
 /** What the brokers counted, as fields of a report. */
@@ -28,6 +29,7 @@ final class Traffic {
     Report.put(json, "frames_per_message", all == 0 ? null : Report.ratio(all, (double) messages));
     counts.whole().entrySet().stream()
         .filter(it -> !it.getKey().startsWith(FRAMES))
+        .filter(it -> !it.getKey().startsWith(NodeReport.Count.TRACES))
         .forEach(it -> events.put(it.getKey(), it.getValue()));
   }
 }

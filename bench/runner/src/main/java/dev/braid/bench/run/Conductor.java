@@ -168,7 +168,7 @@ final class Conductor implements AutoCloseable {
         Thread::startVirtualThread);
   }
 
-  private static Map<String, Long> increase(Map<String, Long> before, Map<String, Long> after) {
+  static Map<String, Long> increase(Map<String, Long> before, Map<String, Long> after) {
     Map<String, Long> increase = new TreeMap<>(after);
     increase.replaceAll((name, count) -> count - before.getOrDefault(name, 0L));
     increase.values().removeIf(count -> count <= 0);
@@ -239,7 +239,9 @@ final class Conductor implements AutoCloseable {
     Long onAllDisks = brokers.diskBytes();
     diskBytes = onAllDisks == null ? null : onAllDisks / observer.latest().replicas();
     peakBytes = brokers.peakBytes();
-    counts = new Timeline.Counts(measuredCounts.join(), increase(firstCounts, control.counts()));
+    counts =
+        new Timeline.Counts(
+            measuredCounts.join(), increase(firstCounts, control.counts()), observer.traces(clock));
     return stop == null;
   }
 

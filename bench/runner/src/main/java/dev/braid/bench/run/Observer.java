@@ -7,9 +7,13 @@ import dev.braid.bench.history.Lineage.Lane;
 import dev.braid.bench.history.Lineage.Seal;
 import dev.braid.bench.history.Span;
 import dev.braid.bench.history.Time;
+import dev.braid.bench.history.Timeline;
 import dev.braid.bench.load.RunClock;
+import dev.braid.protocol.model.NodeReport;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +32,9 @@ final class Observer implements AutoCloseable {
   private final Map<Long, Lane> lanes = new LinkedHashMap<>();
   private final Map<List<List<Long>>, Seal> seals = new LinkedHashMap<>();
   private final Set<Span> neighbours = new HashSet<>();
+  private final List<Timeline.Rise> traces = new ArrayList<>();
+  private Map<String, Long> counts = Map.of();
+  private long countedAt = System.nanoTime();
   private volatile List<Span> hotKeys = List.of();
   private volatile Snapshot latest;
   private volatile boolean closed;
@@ -65,6 +72,7 @@ final class Observer implements AutoCloseable {
 
   private synchronized void note(Snapshot snapshot) {
     latest = snapshot;
+    noteTraces();
     snapshot.lineage().lanes().forEach(lane -> lanes.putIfAbsent(lane.id(), lane));
     long now = System.currentTimeMillis() * Time.MILLISECOND;
     for (Seal seal : snapshot.lineage().seals()) {
@@ -88,6 +96,23 @@ final class Observer implements AutoCloseable {
         neighbours.add(lane.range());
       }
     }
+  }
+
+  private void noteTraces() {
+    Map<String, Long> before = counts;
+    long from = countedAt;
+    counts = new HashMap<>(control.counts());
+    counts.keySet().removeIf(name -> !name.startsWith(NodeReport.Count.TRACES));
+    countedAt = System.nanoTime();
+    traces.add(new Timeline.Rise(from, countedAt, Conductor.increase(before, counts)));
+  }
+
+  /** Timed by the run's clock. */
+  synchronized List<Timeline.Rise> traces(RunClock clock) {
+    long origin = clock.origin();
+    return traces.stream()
+        .map(it -> new Timeline.Rise(it.from() - origin, it.to() - origin, it.counts()))
+        .toList();
   }
 
   Snapshot latest() {

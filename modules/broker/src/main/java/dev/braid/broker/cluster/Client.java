@@ -19,6 +19,11 @@ public interface Client {
     work.run();
   }
 
+  /** How long a relay kept the request in hand, at most. */
+  default int relayMillis() {
+    return 0;
+  }
+
   default boolean isOpen() {
     return true;
   }

@@ -5,6 +5,7 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.lead.Trace;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
@@ -95,6 +96,20 @@ public final class DeliveryManager {
   /** The entry in flight has just been committed. */
   public void onCommitted() {
     throttle.onCommit(context.nanos() - context.proposals().confirmedAt());
+  }
+
+  /**
+   * A sampled message has just become the lane's last. The live groups take turns to follow one, so
+   * that more groups cost no more.
+   */
+  public void onTraced(Lane lane, Trace trace) {
+    List<LaneDelivery> live = new ArrayList<>(feedsOf(lane.id()));
+    live.removeIf(delivery -> !delivery.members().isLive());
+    if (live.isEmpty()) {
+      context.traces().finish(trace);
+    } else {
+      live.get(Math.floorMod(lane.end(), live.size())).traces.onSaved(trace, lane.end() - 1);
+    }
   }
 
   /** The term has begun. */
@@ -240,6 +255,7 @@ public final class DeliveryManager {
     if (sender != null) {
       sender.onProgress(progress.handled(), progress.consumed(), progress.received());
       sender.delivery.failures.onProgress(sender);
+      sender.delivery.traces.onProgress(sender.range, sender.handled(), progress.traced());
       if (progress.received() == Request.Progress.SEND_AGAIN) {
         sender.resendTimer.onAskedFor(sender.credit.endOfFirstInFlight());
       }

@@ -43,6 +43,7 @@ final class LaneDelivery {
   final Failures failures;
   final DeadLetters deadLetters;
   final Lag lag;
+  final DeliveryTraces traces;
 
   /**
    * The parents that the group is not yet known to have finished, or whose parked sub-keys wait for
@@ -96,6 +97,7 @@ final class LaneDelivery {
     this.deadLetters = new DeadLetters(context, this, topics);
 
     this.lag = new Lag(context, this);
+    this.traces = new DeliveryTraces(context);
     if (!cursor().released()) {
       waitingFor.addAll(lane.info().parents());
       cursor().inheritedFrom().forEach(waitingFor::remove);

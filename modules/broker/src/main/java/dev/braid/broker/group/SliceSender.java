@@ -414,7 +414,7 @@ sealed class SliceSender permits ReplaySender {
   private void deliver(Page page) {
     boolean urgent = delivery.isWaitedOn() && page.to() == delivery.limit();
     urgedAt = urgent ? page.to() : urgedAt;
-    client.send(new Reply.Deliver(grant, page, urgent));
+    client.send(new Reply.Deliver(grant, page, urgent, delivery.traces.onSent(range, page)));
     count(page.to(), page.items().length);
   }
 

@@ -14,7 +14,8 @@ public record LeaderContext(
     Replica replica,
     Lanes lanes,
     LeaderClock clock,
-    Proposals proposals) {
+    Proposals proposals,
+    Traces traces) {
   public long nanos() {
     return node.nanos();
   }

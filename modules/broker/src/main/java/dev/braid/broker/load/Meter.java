@@ -34,6 +34,7 @@ public final class Meter {
   private long step;
   private long savedInFact;
   private long now;
+  private long tracedStep = -1;
 
   public Meter(long now) {
     firstStep = now / STEP_NANOS;
@@ -50,6 +51,13 @@ public final class Meter {
       offered.total++;
       offeredBytes.total += length;
     }
+  }
+
+  /** True once in each step, so that a quiet lane's delays are sampled as surely as a hot one's. */
+  public boolean takeTrace() {
+    boolean due = tracedStep != step;
+    tracedStep = step;
+    return due;
   }
 
   public void onSaved() {

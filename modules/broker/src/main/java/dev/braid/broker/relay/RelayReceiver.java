@@ -48,6 +48,7 @@ public final class RelayReceiver {
   private List<ToClient> replies = new ArrayList<>();
   private int replyBytes;
   private int takenWeight;
+  private int waitedMillis;
   private long reportAt;
   private boolean reportDue;
 
@@ -63,6 +64,7 @@ public final class RelayReceiver {
   }
 
   public void onRelayed(Relayed relayed) {
+    waitedMillis = relayed.waitedMillis();
     if (takenWeight == 0) {
       reportAt = loop.nanos() + QUIET_NANOS + (relayed.busy() ? BUSY_QUIET_NANOS : 0);
     }
@@ -134,6 +136,11 @@ public final class RelayReceiver {
     @Override
     public void send(Reply reply) {
       add(new ToClient(id, Reply.CODEC.encode(reply, format)));
+    }
+
+    @Override
+    public int relayMillis() {
+      return waitedMillis;
     }
 
     @Override

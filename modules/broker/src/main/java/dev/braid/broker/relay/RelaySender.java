@@ -226,6 +226,7 @@ final class RelaySender implements Connection.Listener {
     silentSince = inFlight.isEmpty() ? now : silentSince;
     flushedAt = now;
     List<FromClient> requests = new ArrayList<>();
+    int waitedMillis = (int) ((now - waiting.element().since) / Clock.MILLISECOND);
     long room = FULL_WEIGHT;
     do {
       FromClient request = waiting.remove().request;
@@ -239,7 +240,7 @@ final class RelaySender implements Connection.Listener {
         && RelayReceiver.weigh(waiting.peek().request) <= room);
     boolean busy = tick.isBusy(now);
     allowedNanos = busy ? RelayReceiver.BUSY_QUIET_NANOS : 0;
-    PeerMessage.Relayed relayed = new PeerMessage.Relayed(busy, requests);
+    PeerMessage.Relayed relayed = new PeerMessage.Relayed(busy, waitedMillis, requests);
     if (detoured) {
       node.peers().send(to, new PeerMessage.Detoured(principal, id(), relayed));
     } else {

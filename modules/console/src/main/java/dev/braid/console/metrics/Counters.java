@@ -73,6 +73,8 @@ final class Counters {
             parts[1],
             "kind",
             parts[2]);
+      } else if (mark.startsWith(NodeReport.Count.TRACES)) {
+        trace(mark);
       } else {
         name(mark, "events", "The broker's rarer branches, which may change.", "event", mark);
       }
@@ -85,6 +87,21 @@ final class Counters {
         .tags(tags)
         .register(registry)
         .increment(take(mark));
+  }
+
+  private void trace(String mark) {
+    String[] parts = mark.split("\\.", -1);
+    String[] tags = {"keys", parts[1], "from_ms", parts[2]};
+    if (parts[3].equals("count")) {
+      name(mark, "traced.messages", "Sampled messages, by their time from send to handled.", tags);
+    } else {
+      Counter.builder("braid.traced.seconds")
+          .description("The time that those messages spent in each stage.")
+          .tags(tags)
+          .tag("stage", parts[3])
+          .register(registry)
+          .increment(take(mark) / 1e6);
+    }
   }
 
   /** Micrometer's timers cannot be handed buckets that were counted elsewhere. */

@@ -158,6 +158,15 @@ public record NodeReport(
     public static final String FRAMES = "frames.";
 
     /**
+     * Sampled messages are counted as {@code traces.KEYS.BOUND.count}, and their microseconds in a
+     * {@link Stage} as {@code traces.KEYS.BOUND.STAGE}. The keys are {@code split} or {@code
+     * other}. The bound is the highest of {@link #TRACE_MILLIS} that their whole time reached.
+     */
+    public static final String TRACES = "traces.";
+
+    public static final List<Integer> TRACE_MILLIS = List.of(0, 20, 30, 40, 50, 100, 500);
+
+    /**
      * Durations are counted in buckets that end here, as {@code name.0}, {@code name.1} and so on.
      * Their sum is {@code name.micros}.
      */

@@ -5,6 +5,7 @@ import static dev.braid.protocol.wire.AppendsWriter.NEW_RUN;
 import static dev.braid.protocol.wire.AppendsWriter.NEW_STAMP;
 import static dev.braid.protocol.wire.AppendsWriter.NUMBERED;
 import static dev.braid.protocol.wire.AppendsWriter.RESENT;
+import static dev.braid.protocol.wire.AppendsWriter.TIMED;
 
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteSlice;
@@ -29,6 +30,8 @@ public final class AppendsReader {
   private int round;
   private int delayMillis;
   private Numbering numbering;
+  private long leftMillis;
+  private int waitedMillis;
   private int recordAt;
   private int recordLength;
 
@@ -60,6 +63,10 @@ public final class AppendsReader {
     }
     stampMillis += has(NEW_STAMP) ? in.varint() : 0;
     numbering = has(NUMBERED) ? readNumbering() : null;
+    if (has(TIMED)) {
+      leftMillis = stampMillis + in.varint();
+      waitedMillis = in.varint32();
+    }
     digest = in.int32();
     recordLength = in.length();
     recordAt = in.skip(recordLength);
@@ -108,7 +115,8 @@ public final class AppendsReader {
 
   /** A frame of this append alone, in an array of its own. */
   public Request.Appends copy() {
-    return new AppendsWriter(topic)
+    AppendsWriter out = new AppendsWriter(topic);
+    return (leftMillis == 0 ? out : out.time(leftMillis, waitedMillis))
         .add(
             lane,
             sequence,
@@ -178,6 +186,16 @@ public final class AppendsReader {
    */
   public int delayMillis() {
     return delayMillis;
+  }
+
+  /** When it left its producer, by that machine's wall clock; or 0 if the frame does not say. */
+  public long leftMillis() {
+    return leftMillis;
+  }
+
+  /** How long after it was sent that was. */
+  public int waitedMillis() {
+    return waitedMillis;
   }
 
   /** Null unless the producer is named. */

@@ -9,7 +9,8 @@ import dev.braid.protocol.codec.Tag;
  *
  * <pre>
  * topic ( flags:int8 [lane sequence sequence-floor round delayMillis] [stamp-lastStamp]
- *         [owner:int32 floor after start end memoryMillis] digest:int32 record:bytes )+
+ *         [owner:int32 floor after start end memoryMillis] [leftMillis-stamp waitedMillis]
+ *         digest:int32 record:bytes )+
  * </pre>
  */
 public final class AppendsWriter {
@@ -17,7 +18,8 @@ public final class AppendsWriter {
   static final int NEW_STAMP = 2;
   static final int NUMBERED = 4;
   static final int RESENT = 8;
-  static final int ALL_FLAGS = 15;
+  static final int TIMED = 16;
+  static final int ALL_FLAGS = 31;
 
   /** Only a frame of one append is larger. A node works on a frame without a pause. */
   private static final int FRAME_BYTES = 64 << 10;
@@ -38,6 +40,9 @@ public final class AppendsWriter {
   private long stampMillis;
   private int round;
   private int delayMillis;
+  private boolean timed;
+  private long leftMillis;
+  private int waitedMillis;
 
   public AppendsWriter(int topic) {
     this.topic = topic;
@@ -55,6 +60,14 @@ public final class AppendsWriter {
   public boolean hasRoomFor(int recordLength) {
     return isEmpty()
         || (count < Request.Appends.MOST_APPENDS && size() + recordLength <= FRAME_BYTES);
+  }
+
+  /** Gives the times of the next append, which stand for those after it too. */
+  public AppendsWriter time(long leftMillis, int waitedMillis) {
+    this.timed = true;
+    this.leftMillis = leftMillis;
+    this.waitedMillis = waitedMillis;
+    return this;
   }
 
   /**
@@ -90,7 +103,8 @@ public final class AppendsWriter {
         (isNewRun ? NEW_RUN : 0)
             | (stampMillis != this.stampMillis ? NEW_STAMP : 0)
             | (numbering != null ? NUMBERED : 0)
-            | (resent ? RESENT : 0));
+            | (resent ? RESENT : 0)
+            | (timed ? TIMED : 0));
     if (isNewRun) {
       out.varint(lane).varint(sequence).varint(sequence - floor).varint(round).varint(delayMillis);
     }
@@ -101,6 +115,10 @@ public final class AppendsWriter {
       out.int32(numbering.owner()).varint(numbering.floor()).varint(numbering.after());
       out.varint(numbering.range().start()).varint(numbering.range().end());
       out.varint(numbering.memoryMillis());
+    }
+    if (timed) {
+      out.varint(leftMillis - stampMillis).varint(waitedMillis);
+      timed = false;
     }
     out.int32(digest).bytes(source, from, length);
     count++;

@@ -81,8 +81,8 @@ class FramesTest {
     pinned(
         Reply.CODEC,
         new Reply.Deliver(9, new Page(2, 3, 4, new byte[0]), false),
-        "09 12 04 06 08 00 00");
-    pinned(Request.CODEC, new Request.Progress(9, 3, 4, 5), "07 12 06 08 0a");
+        "09 12 04 06 08 00 00 01");
+    pinned(Request.CODEC, new Request.Progress(9, 3, 4, 5), "07 12 06 08 0a 00");
   }
 
   @Test

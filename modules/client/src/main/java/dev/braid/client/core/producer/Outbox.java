@@ -66,6 +66,9 @@ final class Outbox {
   /** Whether the {@link Transmitter} is to look at it in this turn. */
   boolean isPumped;
 
+  /** Whether its waiting sends are held by a {@link Linger}. */
+  boolean isLingering;
+
   /**
    * How many it has asked since its last save. Those that have asked least get the budget first.
    */
@@ -258,6 +261,7 @@ final class Outbox {
     if (probe) {
       window.restart();
     }
+    isLingering = false;
     link = null;
     round++;
   }

@@ -127,6 +127,7 @@ public final class ProducerCore implements Link.Listener {
 
   /** It leaves once the loop has done the work in hand, with all others that are sent by then. */
   public void send(Send send) {
+    send.madeAt = send.madeAt == 0 ? loop.nanos() : send.madeAt;
     if (stoppedBecause != null) {
       send.reject(stoppedBecause);
     } else if (map == null) {

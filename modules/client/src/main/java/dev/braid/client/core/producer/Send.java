@@ -38,6 +38,9 @@ public abstract class Send extends IntrusiveList.Element {
   long stampMillis;
   long sentAt;
 
+  /** When the application sent it; 0 until that is known. */
+  protected long madeAt;
+
   /** Attempts at the present lane that may have been written. */
   int doubts;
 

@@ -1,6 +1,5 @@
 package dev.braid.client.core.producer;
 
-import dev.braid.client.core.Linger;
 import dev.braid.client.core.Link;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
@@ -8,7 +7,9 @@ import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.AppendsWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Puts outboxes' sends on the wire: in this turn of the loop, with later ones, or after a pause. A
@@ -41,8 +42,8 @@ final class Transmitter {
   private final Coalescer coalescer;
   private AppendsWriter frame;
 
-  /** Whether every append in the frame may. */
-  private boolean frameMayLinger = true;
+  /** By node; empty until a leader has been busy. */
+  private final Map<Integer, Linger> lingers = new HashMap<>();
 
   /** The outboxes to look at when the work in hand is done; or null. */
   private List<Outbox> pumped;
@@ -87,10 +88,28 @@ final class Transmitter {
 
   void onEnqueued(Outbox outbox, Send send) {
     if (!outbox.isPumped
-        && !(isOverdue(outbox, send) && send.sharesKeyWith(outbox.first()))
-        && !coalesce(outbox)) {
+        && !(isOverdue(outbox) && send.sharesKeyWith(outbox.first()))
+        && !coalesce(outbox)
+        && !linger(outbox, send)) {
       pump(outbox);
     }
+  }
+
+  private boolean linger(Outbox outbox, Send send) {
+    if (!send.isSplit || send.resent || router.relays()) {
+      return false;
+    }
+    long now = loop.nanos();
+    return now < lingerUntil && lingerFor(leaders.of(outbox.log())).hold(outbox, send, now);
+  }
+
+  private Linger lingerFor(int node) {
+    Linger linger = lingers.get(node);
+    if (linger == null) {
+      linger = new Linger(loop, this::pump);
+      lingers.put(node, linger);
+    }
+    return linger;
   }
 
   private boolean coalesce(Outbox outbox) {
@@ -110,21 +129,14 @@ final class Transmitter {
    * for the next answer, and goes in one packet. But another key does not wait: a sealed lane
    * answers its lane-mates first.
    */
-  private boolean isOverdue(Outbox outbox, Send send) {
-    long silence = loop.nanos() - outbox.progressAt;
-    // Time spent lingering is not the lane's. A send that waited for it would then linger again.
-    return outbox.link != null
-        && silence > Math.max(OVERDUE_NANOS, 2 * trips.typicalNanos())
-        && (silence > OVERDUE_NANOS + Linger.NANOS || !mayLinger(send, loop.nanos()));
-  }
-
-  private boolean mayLinger(Send send, long now) {
-    return send.isSplit && now < lingerUntil && !send.resent && !router.relays();
+  private boolean isOverdue(Outbox outbox) {
+    return outbox.lastFlying() != null
+        && loop.nanos() - outbox.progressAt > Math.max(OVERDUE_NANOS, 2 * trips.typicalNanos());
   }
 
   /** What its window allows will leave once the work in hand is done. */
   void pump(Outbox outbox) {
-    if (outbox.isPumped || outbox.paused || !outbox.hasWaiting()) {
+    if (outbox.isPumped || outbox.isLingering || outbox.paused || !outbox.hasWaiting()) {
       return;
     } else if (pumped == null) {
       pumped = new ArrayList<>(2);
@@ -137,6 +149,10 @@ final class Transmitter {
   void flush() {
     if (pumped == null) {
       return;
+    }
+    // Those that linger for the same nodes share these frames.
+    for (int i = lingers.isEmpty() ? -1 : pumped.size() - 1; i >= 0; i--) {
+      lingerFor(leaders.of(pumped.get(i).log())).release();
     }
     List<Outbox> outboxes = pumped;
     pumped = null;
@@ -166,6 +182,8 @@ final class Transmitter {
     long stampMillis = stamps.nowIn(outbox.log());
     int delayMillis = leaders.delayMillis(outbox.log(), now);
     Send ahead = outbox.lastFlying();
+    outbox.progressAt = ahead == null ? now : outbox.progressAt; // Lingering is no silence.
+    boolean timed = false;
     for (Send send = outbox.launch(); send != null; ahead = send, send = outbox.launch()) {
       if (!frame.hasRoomFor(send.record.length)) {
         sendFrame(outbox.link, outbox.node);
@@ -174,6 +192,10 @@ final class Transmitter {
         send.stampMillis = stampMillis;
       }
       send.sentAt = now;
+      if (!timed || frame.isEmpty()) {
+        timed = true;
+        frame.time(loop.wallMillis(), (int) ((now - send.madeAt) / Clock.MILLISECOND));
+      }
       frame.add(
           outbox.lane,
           send.sequence,
@@ -187,7 +209,6 @@ final class Transmitter {
           send.record,
           0,
           send.record.length);
-      frameMayLinger &= mayLinger(send, now);
       if (send.resent) {
         resends++;
       }
@@ -196,14 +217,9 @@ final class Transmitter {
   }
 
   private void sendFrame(Link link, int node) {
-    if (frame.isEmpty()) {
-      return;
-    } else if (frameMayLinger && link.node() == node) {
-      link.sendSoon(frame.finish());
-    } else {
+    if (!frame.isEmpty()) {
       NodeRouter.send(link, node, frame.finish());
     }
-    frameMayLinger = true;
   }
 
   private boolean aim(Outbox outbox, long now) {

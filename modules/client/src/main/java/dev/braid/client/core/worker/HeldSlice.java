@@ -40,6 +40,7 @@ final class HeldSlice {
   final ParkedFilter parked;
   final PageQueue pages;
   final Unfinished unfinished = new Unfinished();
+  final TracedMessages traced = new TracedMessages();
 
   /** Unfinished messages whose predecessors have been handled, and that have never failed. */
   final ArrayDeque<Pending> unblocked = new ArrayDeque<>();
@@ -329,6 +330,7 @@ final class HeldSlice {
     unreportedPageBytes = 0;
     reportedMark = mark();
     urgentOffset = handled() >= urgentOffset ? Long.MAX_VALUE : urgentOffset;
-    return new Request.Progress(grant, handled(), pages.consumed(), pages.received());
+    return new Request.Progress(
+        grant, handled(), pages.consumed(), pages.received(), traced.takeAnswers());
   }
 }

@@ -206,6 +206,7 @@ public final class Inbox {
   }
 
   private void returnOrReport(HeldSlice slice, long now) {
+    slice.traced.onHandledBelow(slice.handled(), clock);
     if (slice.isReadyToReturn(now)) {
       giveBack(slice, now);
     } else if (slice.state() != HeldSlice.State.RETURNED && slice.isWorthReporting(creditBytes)) {
@@ -261,6 +262,7 @@ public final class Inbox {
       return; // Its leader sends it again.
     }
     scheduler.charge(slice.bytes() - before);
+    slice.traced.ask(deliver.traced());
     if (deliver.urgent()) {
       slice.reportOnReaching(deliver.page().to());
     }
