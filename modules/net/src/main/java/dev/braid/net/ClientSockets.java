@@ -1,5 +1,9 @@
 package dev.braid.net;
 
-/** What the connections of a node's clients share: its loop's time, and its memory. */
+/** What the connections of a node's clients share: its loop's time, its threads and its memory. */
 record ClientSockets(
-    PrincipalQueues<NettyConnection> reads, ClientWrites writes, SlowClients slowClients) {}
+    PrincipalQueues<NettyConnection> reads,
+    ReadAhead readAhead,
+    ClientWrites writes,
+    IoThreads ioThreads,
+    SlowClients slowClients) {}

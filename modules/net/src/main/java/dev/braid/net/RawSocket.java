@@ -89,6 +89,16 @@ abstract class RawSocket implements IoHandle {
     return count > 0 || (count == 0 && !hungUp);
   }
 
+  /** Another thread will {@link #receive}. Bytes that arrive meanwhile make it readable again. */
+  final void beginRead() {
+    readable = false;
+  }
+
+  final void finishRead(boolean filledItsBuffer) {
+    readable |= filledItsBuffer;
+    onInterestChanged();
+  }
+
   /** As {@link #send}. If anything is left, it is not writable until the kernel has room. */
   final void write(ByteBuffer from) throws IOException {
     send(from);
@@ -132,7 +142,7 @@ abstract class RawSocket implements IoHandle {
 
   abstract void onInterestChanged();
 
-  /** Returns how many bytes it has read, or -1 at the end. */
+  /** On any thread. Returns how many bytes it has read, or -1 at the end. */
   abstract int receive(ByteBuffer into) throws IOException;
 
   /** On any thread. Leaves in the buffer what the kernel does not take. */

@@ -20,6 +20,7 @@ import javax.net.ssl.SSLException;
  *
  * <p>Its loop owns it. But from {@link #beginWrite} to {@link #finishWrite}, the backlog and the
  * making of TLS records belong to whichever thread calls {@link #write}, and the socket stays open.
+ * So does all that is being read, from {@link #beginReadAhead} to {@link #finishReadAhead}.
  */
 final class SocketStream {
   private static final int READ_BYTES = 64 << 10;
@@ -54,6 +55,7 @@ final class SocketStream {
   private byte[] undecrypted;
 
   private boolean mayDecryptMore;
+  private int lastReadBytes;
 
   /** What the kernel has yet to take, off the heap and encrypted; or null. */
   private ArrayDeque<ByteBuf> backlog;
@@ -61,6 +63,8 @@ final class SocketStream {
   private long backlogBytes;
   private boolean isBroken;
   private boolean isWriting;
+  private boolean isReadingAhead;
+  private boolean hasFilledBuffer;
   private boolean isClosed;
 
   /** Why nothing more can be read from the socket, or null. */
@@ -106,15 +110,60 @@ final class SocketStream {
       unused = null;
       return bytes;
     }
-    ByteBuffer clear = buffers.clear.clear();
+    return read(buffers, READ_BYTES);
+  }
+
+  private ByteBuffer read(Buffers through, int most) {
+    ByteBuffer clear = through.clear.clear();
     try {
-      if (!(engine == null ? socket.read(clear.limit(READ_BYTES)) : readAndDecrypt(clear))) {
+      if (!(engine == null
+          ? receive(clear.limit(most))
+          : readAndDecrypt(through.encrypted.clear().limit(most), clear))) {
         end = CLOSED;
       }
     } catch (IOException broken) {
       end = broken;
     }
+    lastReadBytes = clear.position();
     return clear.flip();
+  }
+
+  /** False at the end of the stream. */
+  private boolean receive(ByteBuffer into) throws IOException {
+    if (!isReadingAhead) {
+      return socket.read(into);
+    }
+    int count = socket.receive(into);
+    hasFilledBuffer = !into.hasRemaining();
+    return count >= 0;
+  }
+
+  /** Whether its last read was below a size, and all that it has to read is in the kernel. */
+  boolean mayReadAhead(int most) {
+    return lastReadBytes < most
+        && unused == null
+        && undecrypted == null
+        && !mayDecryptMore
+        && !isHungUp();
+  }
+
+  void beginReadAhead() {
+    isReadingAhead = true;
+    socket.beginRead();
+  }
+
+  /** Reads at most so many bytes, and keeps them for the next {@link #read()}. */
+  void readAhead(Buffers through, int most) {
+    unread(read(through, most));
+  }
+
+  void finishReadAhead() {
+    isReadingAhead = false;
+    if (isClosed) {
+      close();
+    } else {
+      socket.finishRead(hasFilledBuffer);
+    }
   }
 
   /** Keeps what is left of a read, for the next. */
@@ -126,12 +175,11 @@ final class SocketStream {
     return unused == null ? 0 : unused.length;
   }
 
-  private boolean readAndDecrypt(ByteBuffer clear) throws IOException {
-    ByteBuffer encrypted = buffers.encrypted.clear().limit(READ_BYTES);
+  private boolean readAndDecrypt(ByteBuffer encrypted, ByteBuffer clear) throws IOException {
     if (undecrypted != null) {
       encrypted.put(undecrypted);
     }
-    boolean isOpen = mayDecryptMore || socket.read(encrypted);
+    boolean isOpen = mayDecryptMore || receive(encrypted);
     mayDecryptMore = false;
     encrypted.flip();
     for (boolean moved = true; moved && encrypted.hasRemaining(); ) {
@@ -156,7 +204,7 @@ final class SocketStream {
       return true;
     } else if (engine.getHandshakeStatus() != HandshakeStatus.NEED_WRAP) {
       return false;
-    } else if (isWriting) {
+    } else if (isReadingAhead || isWriting) {
       mayDecryptMore = true; // It asks again in a later turn.
       return false;
     }
@@ -302,12 +350,12 @@ final class SocketStream {
   }
 
   /**
-   * Drops its backlog. During a write it waits for that, or the bytes could go to another socket
-   * that has been given the same number.
+   * Drops its backlog. While another thread has it, it waits, or that could use another socket that
+   * has been given the same number.
    */
   void close() {
     isClosed = true;
-    if (isWriting) {
+    if (isWriting || isReadingAhead) {
       return;
     }
     try {

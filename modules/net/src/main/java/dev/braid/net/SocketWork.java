@@ -41,21 +41,24 @@ final class SocketWork {
   }
 
   void write() {
+    if (clients != null && loop.isLoaded()) {
+      clients.ioThreads().write(toWrite, loop);
+    }
     while (!toWrite.isEmpty()) {
       toWrite.remove().write();
     }
     if (clients != null) {
-      clients.writes().write(loop);
+      clients.ioThreads().write(clients.writes().waiting, loop);
     }
   }
 
   /** Returns once all that was sent has been written, on whichever thread. */
   void writeLast() {
-    while ((clients != null && clients.writes().finishWritten()) || hasWrites()) {
+    while ((clients != null && clients.ioThreads().finishDone()) || hasWrites()) {
       write();
     }
     if (clients != null) {
-      clients.writes().stop();
+      clients.ioThreads().stop();
     }
   }
 

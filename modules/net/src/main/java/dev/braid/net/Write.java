@@ -5,7 +5,7 @@ import java.util.List;
 import javax.net.ssl.SSLException;
 
 /** The frames that wait on one connection. However many there are, they take one system call. */
-final class Write {
+final class Write implements IoThreads.Job {
   private final NettyConnection connection;
   private final List<byte[]> frames = new ArrayList<>(2);
   private long bytes;
@@ -34,8 +34,8 @@ final class Write {
     return this;
   }
 
-  /** On any thread, with that thread's buffers. */
-  void run(SocketStream.Buffers buffers) {
+  @Override
+  public void run(SocketStream.Buffers buffers) {
     try {
       stream.write(frames, buffers);
     } catch (SSLException | RuntimeException | OutOfMemoryError thrown) {
@@ -44,8 +44,9 @@ final class Write {
     frames.clear();
   }
 
-  /** On the loop. A failure closes the connection, so that no later frame follows the gap. */
-  void finish() {
+  /** A failure closes the connection, so that no later frame follows the gap. */
+  @Override
+  public void finish() {
     stream.finishWrite();
     connection.onWritten(bytes, failure);
   }

@@ -9,6 +9,7 @@ import dev.braid.net.Tls;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.port.Loop;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -25,8 +26,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -38,6 +42,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The network under TLS, on real sockets. It is here because certificates are made here. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -188,6 +194,101 @@ class TlsNetworkTest {
         }
       }
     }
+  }
+
+  /**
+   * Other threads read for a loaded loop, while frames come in halves, keys change, and either end
+   * closes. New sockets are given the numbers of those.
+   */
+  @ParameterizedTest(name = "with TLS: {0}")
+  @ValueSource(booleans = {true, false})
+  void aLoadedLoopHearsEachSocketsOwnFramesInOrderAndThenItsClose(boolean secure) throws Exception {
+    int sockets = 20;
+    int each = 60;
+    Address address = freeAddress();
+    Optional<Tls> tls =
+        Optional.of(Tls.read(authority.node(1, List.of(address.host())))).filter(_ -> secure);
+    Map<Connection, List<byte[]>> heard = new ConcurrentHashMap<>();
+    BlockingQueue<Connection> greeted = new LinkedBlockingQueue<>();
+    BiConsumer<Connection, byte[]> recorder =
+        (from, frame) -> {
+          if (heard.putIfAbsent(from, new ArrayList<>()) == null) {
+            greeted.add(from);
+            from.send(frame);
+          } else {
+            heard.get(from).add(frame);
+          }
+        };
+    Set<Thread> before = Thread.getAllStackTraces().keySet();
+    try (NodeThreads node = NodeThreads.start(2, tls, Throwable::printStackTrace)) {
+      node.listen(address, NodeThreads.STRANGERS, () -> listener(0, recorder));
+      keepLoaded(node.host().loop());
+      for (int round = 0; round < 3; round++) {
+        List<Socket> dialled = new ArrayList<>();
+        List<Connection> accepted = new ArrayList<>();
+        while (dialled.size() < sockets) {
+          Socket socket =
+              secure ? dialByTheJdk(address) : new Socket(address.host(), address.port());
+          socket.setTcpNoDelay(true);
+          socket.getOutputStream().write(framed(new byte[1]));
+          socket.getInputStream().readNBytes(Integer.BYTES + 1);
+          dialled.add(socket);
+          accepted.add(greeted.take());
+        }
+        for (int n = 0; n < sockets * each; n++) {
+          int to = n % sockets;
+          if (to >= sockets / 2 || n / sockets <= to) {
+            sendInHalves(dialled.get(to), framed(smallFrame(n)), n % 7 == 0);
+          }
+          if (to < sockets / 2 && n / sockets == to) {
+            node.host().loop().execute(accepted.get(to)::close);
+          }
+          LockSupport.parkNanos(100_000);
+        }
+        for (Socket socket : dialled.subList(sockets / 2, sockets)) {
+          socket.shutdownOutput();
+        }
+        for (int i = 0; i < sockets; i++) {
+          closed.take();
+        }
+        for (int i = 0; i < sockets; i++) {
+          dialled.get(i).close();
+          List<byte[]> frames = heard.get(accepted.get(i));
+          assertThat(frames.size()).isBetween(i < sockets / 2 ? 0 : each, each);
+          for (int n = 0; n < frames.size(); n++) {
+            assertThat(frames.get(n)).isEqualTo(smallFrame(n * sockets + i));
+          }
+        }
+      }
+      assertThat(Thread.getAllStackTraces().keySet())
+          .as("an I/O thread, though there was little to write")
+          .anyMatch(it -> it.getName().startsWith("braid-io") && !before.contains(it));
+    }
+  }
+
+  private static void keepLoaded(Loop loop) {
+    loop.schedule(
+        1,
+        () -> {
+          LockSupport.parkNanos(300_000);
+          keepLoaded(loop);
+        });
+  }
+
+  private static void sendInHalves(Socket socket, byte[] bytes, boolean changeKeys)
+      throws IOException {
+    socket.getOutputStream().write(bytes, 0, bytes.length / 2);
+    if (changeKeys && socket instanceof SSLSocket secure) {
+      secure.startHandshake();
+    }
+    socket.getOutputStream().write(bytes, bytes.length / 2, bytes.length - bytes.length / 2);
+  }
+
+  /** Now and then it is more than is read ahead at once. */
+  private static byte[] smallFrame(int number) {
+    byte[] frame = new byte[number % 13 == 0 ? 12_000 : 8 + number % 300];
+    new Random(number).nextBytes(frame);
+    return frame;
   }
 
   @Test
