@@ -19,7 +19,7 @@ import java.util.Optional;
 
 /**
  * Looks at and changes a cluster. Each method blocks, and throws {@link BraidException} if it
- * fails.
+ * fails. It also throws that at once if its thread is interrupted, and leaves the interrupt set.
  */
 public interface Admin extends AutoCloseable {
   /** Nodes, logs, topics, groups and lineage, from the controller. */

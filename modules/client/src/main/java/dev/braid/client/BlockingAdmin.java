@@ -1,5 +1,6 @@
 package dev.braid.client;
 
+import java.util.function.Function;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Founder;
@@ -65,7 +66,7 @@ final class BlockingAdmin implements Admin {
                 node ->
                     start(only(node.info().address()), new Operation.Inspect(), INSPECT_TIMEOUT))
             .toList();
-    List<Result> results = answers.stream().map(CompletableFuture::join).toList();
+    List<Result> results = answers.stream().map(BlockingAdmin::await).toList();
     if (results.stream().noneMatch(Result.Report.class::isInstance)) {
       for (Result result : results) {
         if (Result.problemOf(result).code() == Problem.Code.DENIED) {
@@ -84,7 +85,7 @@ final class BlockingAdmin implements Admin {
   public boolean foundCluster(int nodes) {
     try {
       expect(
-          start(end -> Founder.start(host, contact, nodes, Waits.nanos(timeout), end)).join(),
+          await(start(end -> Founder.start(host, contact, nodes, Waits.nanos(timeout), end)::cancel)),
           Result.Done.class);
       return true;
     } catch (BraidException e) {
@@ -250,7 +251,7 @@ final class BlockingAdmin implements Admin {
   }
 
   private void vouchAt(Address address, Operation.Vouch vouch) {
-    expect(start(only(address), vouch, timeout).join(), Result.Done.class);
+    expect(await(start(only(address), vouch, timeout)), Result.Done.class);
   }
 
   @Override
@@ -268,21 +269,46 @@ final class BlockingAdmin implements Admin {
   }
 
   private <T extends Result> T call(Operation operation, Class<T> type) {
-    return expect(start(contact, operation, timeout).join(), type);
+    return expect(await(start(contact, operation, timeout)), type);
   }
 
   private CompletableFuture<Result> start(Contact nodes, Operation operation, Duration limit) {
-    return start(end -> Call.start(host, nodes, operation, Waits.nanos(limit), end));
+    return start(end -> Call.start(host, nodes, operation, Waits.nanos(limit), end)::cancel);
   }
 
-  private CompletableFuture<Result> start(Consumer<Consumer<Result>> exchange) {
+  /** The exchange is given its callback, and returns what cancels it. */
+  private CompletableFuture<Result> start(Function<Consumer<Result>, Runnable> exchange) {
     Waits.requireOff(host.loop(), "an admin's operation");
+    if (Thread.currentThread().isInterrupted()) {
+      throw interrupted("interrupted before the operation began");
+    }
     CompletableFuture<Result> result = new CompletableFuture<>();
     Consumer<Result> end = result::complete;
     operations.add(end);
-    var unused = result.thenRun(() -> operations.remove(end));
-    host.loop().execute(() -> exchange.accept(end));
+    var unused = result.whenComplete((answer, cancelled) -> operations.remove(end));
+    host.loop().execute(() -> cancelWith(result, exchange.apply(end)));
     return result;
+  }
+
+  /** Or a delete that its caller has given up could be carried out long afterwards. */
+  private void cancelWith(CompletableFuture<Result> result, Runnable cancel) {
+    var unused =
+        result.exceptionally(
+            cancelled -> {
+              host.loop().execute(cancel);
+              return null;
+            });
+  }
+
+  private static Result await(CompletableFuture<Result> result) {
+    if (!Waits.await(result, Long.MAX_VALUE) && result.cancel(false)) {
+      throw interrupted("interrupted, and the operation may have been carried out");
+    }
+    return result.join();
+  }
+
+  private static BraidException interrupted(String message) {
+    return new BraidException(new Problem(Problem.Code.UNAVAILABLE, message));
   }
 
   private static <T extends Result> T expect(Result result, Class<T> type) {

@@ -22,7 +22,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -382,10 +381,7 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
    */
   void awaitClose() {
     long longestNanos = 2 * spec.limits().timeoutNanos() + Limits.LEASE_NANOS;
-    stopped
-        .exceptionally(failure -> null)
-        .completeOnTimeout(null, longestNanos, TimeUnit.NANOSECONDS)
-        .join();
+    Waits.await(stopped.exceptionally(failure -> null), longestNanos);
     abort();
   }
 

@@ -3,7 +3,10 @@ package dev.braid.client;
 import dev.braid.net.ClientThreads;
 import dev.braid.protocol.port.Loop;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 
 /** Rules for the calls that keep an application's thread waiting. */
@@ -37,6 +40,18 @@ final class Waits {
       Thread.currentThread().interrupt();
       return false;
     }
+  }
+
+  /** False if the time ran out, or the thread was interrupted, which it then still is. */
+  static boolean await(Future<?> future, long timeoutNanos) {
+    try {
+      future.get(timeoutNanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException ended) {
+      // The future tells which.
+    }
+    return future.isDone();
   }
 
   static void requireOff(Loop loop, String call) {

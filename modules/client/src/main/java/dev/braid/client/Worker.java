@@ -40,6 +40,9 @@ public interface Worker extends AutoCloseable {
    * WorkerOptions#handlerTimeout handler timeout}, and leaves running only calls that have timed
    * out. From the thread that calls the handler, it does not wait for that. Any other thread that a
    * call waits for must leave this to a new thread, or it waits for itself until the timeout.
+   *
+   * <p>If this thread is interrupted, it stops waiting, {@linkplain #abort aborts} the worker, and
+   * stays interrupted.
    */
   @Override
   void close();

@@ -106,6 +106,33 @@ class AbortedWorkerTest {
         .containsOnly(false);
   }
 
+  @Test
+  void anInterruptEndsACloseThatWaitsForACall() throws Exception {
+    CompletableFuture<Void> called = new CompletableFuture<>();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    start(
+        Optional.empty(),
+        () -> {
+          called.complete(null);
+          release.join();
+        });
+    called.get();
+    CompletableFuture<Boolean> staysInterrupted = new CompletableFuture<>();
+    Thread closer =
+        new Thread(
+            () -> {
+              worker.close();
+              staysInterrupted.complete(Thread.currentThread().isInterrupted());
+            });
+    closer.start();
+    closer.interrupt();
+
+    assertThat(staysInterrupted.get()).isTrue();
+    loop.runTasks();
+    assertThat(worker.isStopped()).isTrue();
+    release.complete(null);
+  }
+
   /** It is given three messages of one sub-key. */
   private void start(Optional<Executor> executor, Runnable inCall) {
     var limits = new HandlerLimits(1, 1, 30 * Clock.SECOND, 1 << 20);

@@ -46,6 +46,7 @@ public final class Call implements Link.Listener {
   private int redirects;
   private int refusals;
   private boolean inDoubt;
+  private boolean cancelled;
 
   /** The operation is newer than the oldest format, so the welcome must say if it can be sent. */
   private boolean awaitsWelcome;
@@ -67,9 +68,17 @@ public final class Call implements Link.Listener {
   }
 
   /** Calls back once, with the answer or with {@link Result.Failed}. */
-  public static void start(
+  public static Call start(
       Host host, Contact contact, Operation operation, long timeoutNanos, Consumer<Result> done) {
-    new Call(host, contact, operation, timeoutNanos, done).askNextSeed();
+    Call call = new Call(host, contact, operation, timeoutNanos, done);
+    call.askNextSeed();
+    return call;
+  }
+
+  /** Makes no further attempt, and does not call back. What it has sent may still take effect. */
+  public void cancel() {
+    cancelled = true;
+    link.close();
   }
 
   private void askNextSeed() {
@@ -205,7 +214,9 @@ public final class Call implements Link.Listener {
   }
 
   private void retryWithinBudget(String why) {
-    if (operation instanceof Operation.FetchMap && !refetches.take(host.loop().nanos())) {
+    if (cancelled) {
+      return;
+    } else if (operation instanceof Operation.FetchMap && !refetches.take(host.loop().nanos())) {
       retry(why);
     } else {
       askNextSeed();

@@ -19,6 +19,8 @@ public final class Founder {
   private final int nodes;
   private final long deadline;
   private final Consumer<Result> done;
+  private Call call;
+  private boolean cancelled;
 
   private Founder(Host host, Contact contact, int nodes, long timeoutNanos, Consumer<Result> done) {
     this.host = host;
@@ -29,14 +31,25 @@ public final class Founder {
   }
 
   /** Calls back once. It fails with {@code ALREADY_EXISTS} if it had no part in the founding. */
-  public static void start(
+  public static Founder start(
       Host host, Contact contact, int nodes, long timeoutNanos, Consumer<Result> done) {
-    new Founder(host, contact, nodes, timeoutNanos, done).ask(0, true);
+    Founder founder = new Founder(host, contact, nodes, timeoutNanos, done);
+    founder.ask(0, true);
+    return founder;
+  }
+
+  /** As {@link Call#cancel}. */
+  public void cancel() {
+    cancelled = true;
+    call.cancel();
   }
 
   private void ask(int founder, boolean dryRun) {
+    if (cancelled) {
+      return;
+    }
     FoundCluster asked = new FoundCluster(nodes, founder, dryRun);
-    Call.start(host, contact, asked, deadline - host.loop().nanos(), it -> onResult(asked, it));
+    call = Call.start(host, contact, asked, deadline - host.loop().nanos(), it -> onResult(asked, it));
   }
 
   private void onResult(FoundCluster asked, Result result) {
