@@ -64,7 +64,7 @@ public final class Sale {
       System.err.println("usage: Sale SEEDS MESSAGES_PER_SECOND WORKERS");
       System.exit(2);
     }
-    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "warn");
+    System.setProperty("braid.log", "warn");
     int workers = Integer.parseInt(arguments[2]);
     for (boolean splitting : List.of(true, false)) {
       String topic = "sale-" + System.currentTimeMillis();

@@ -1,6 +1,5 @@
 package dev.braid.client;
 
-import java.util.function.Function;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Founder;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Makes each operation a {@link Call}, and waits for it. */
 final class BlockingAdmin implements Admin {
@@ -85,7 +85,8 @@ final class BlockingAdmin implements Admin {
   public boolean foundCluster(int nodes) {
     try {
       expect(
-          await(start(end -> Founder.start(host, contact, nodes, Waits.nanos(timeout), end)::cancel)),
+          await(
+              start(end -> Founder.start(host, contact, nodes, Waits.nanos(timeout), end)::cancel)),
           Result.Done.class);
       return true;
     } catch (BraidException e) {

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** The page's files, from the class path. */
 final class Assets {
-  private static final String D3 = "/META-INF/resources/webjars/d3/7.9.0/dist/d3.min.js";
+  private static final String D3 = "/META-INF/resources/webjars/d3/7.9.2/dist/d3.min.js";
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html; charset=utf-8",

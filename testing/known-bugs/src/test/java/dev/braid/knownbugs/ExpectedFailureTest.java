@@ -93,7 +93,7 @@ class ExpectedFailureTest {
   }
 
   static class Cases {
-    @ParameterizedTest(name = "{0} {1}")
+    @ParameterizedTest(name = "{0} {1}", quoteTextArguments = false)
     @CsvSource({"1, false", "1, true", "2, false", "3, true", "10, false"})
     @KnownBug(value = EXAMPLE, cases = "1")
     @KnownBug(value = EXAMPLE, cases = "2, false")

@@ -49,7 +49,8 @@ public final class Founder {
       return;
     }
     FoundCluster asked = new FoundCluster(nodes, founder, dryRun);
-    call = Call.start(host, contact, asked, deadline - host.loop().nanos(), it -> onResult(asked, it));
+    call =
+        Call.start(host, contact, asked, deadline - host.loop().nanos(), it -> onResult(asked, it));
   }
 
   private void onResult(FoundCluster asked, Result result) {

@@ -61,8 +61,4 @@ public final class Request {
         && onLoopback
         && !LOOPBACK_HOST.matcher(head.headers().get(HttpHeaderNames.HOST, "")).matches();
   }
-
-  boolean acceptsGzip() {
-    return head.headers().get(HttpHeaderNames.ACCEPT_ENCODING, "").contains("gzip");
-  }
 }

@@ -12,16 +12,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.stream.ChunkedStream;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.util.zip.GZIPOutputStream;
 
 /** What is answered. */
 public record Response(int status, String type, byte[] body) {
-  private static final int SMALL_BYTES = 4096;
-
   /** Keys and values are other people's text, so the page may run nothing but its own files. */
   private static final String POLICY = "default-src 'self'; frame-ancestors 'none'";
 
@@ -34,38 +27,23 @@ public record Response(int status, String type, byte[] body) {
   }
 
   /** The body leaves in pieces, since a slow reader must not hold the broker's socket buffers. */
-  void send(Channel socket, boolean mayZip, boolean keepAlive, ChannelPromise sent) {
-    boolean zipped = mayZip && body.length > SMALL_BYTES;
-    byte[] bytes = zipped ? zip(body) : body;
+  void send(Channel socket, boolean keepAlive, ChannelPromise sent) {
     HttpResponse response =
         new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
     HttpUtil.setKeepAlive(response, keepAlive);
     response
         .headers()
         .set("Content-Type", type)
-        .set("Content-Length", bytes.length)
+        .set("Content-Length", body.length)
         .set("Cache-Control", "no-store")
         .set("Content-Security-Policy", POLICY)
         .set("X-Content-Type-Options", "nosniff");
     if (status == 401) {
       response.headers().set("WWW-Authenticate", "Basic realm=\"braid\"");
     }
-    if (zipped) {
-      response.headers().set("Content-Encoding", "gzip");
-    }
     var _ = socket.write(response);
     var _ =
         socket.writeAndFlush(
-            new HttpChunkedInput(new ChunkedStream(new ByteArrayInputStream(bytes))), sent);
-  }
-
-  private static byte[] zip(byte[] bytes) {
-    ByteArrayOutputStream zipped = new ByteArrayOutputStream();
-    try (OutputStream out = new GZIPOutputStream(zipped)) {
-      out.write(bytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return zipped.toByteArray();
+            new HttpChunkedInput(new ChunkedStream(new ByteArrayInputStream(body))), sent);
   }
 }

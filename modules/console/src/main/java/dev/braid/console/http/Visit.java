@@ -4,6 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.compression.StandardCompressionOptions;
+import io.netty.handler.codec.http.HttpContentCompressor;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -35,7 +37,8 @@ final class Visit extends SimpleChannelInboundHandler<Object> {
   void attachTo(Channel socket) {
     HttpDecoderConfig limits =
         new HttpDecoderConfig().setMaxInitialLineLength(LINE_BYTES).setMaxHeaderSize(HEADER_BYTES);
-    socket.pipeline().addLast(new HttpServerCodec(limits), new ChunkedWriteHandler(), this);
+    var gzip = new HttpContentCompressor(StandardCompressionOptions.gzip());
+    socket.pipeline().addLast(new HttpServerCodec(limits), gzip, new ChunkedWriteHandler(), this);
   }
 
   @Override
@@ -50,7 +53,7 @@ final class Visit extends SimpleChannelInboundHandler<Object> {
     }
     busy = true;
     if (head.decoderResult().isFailure()) {
-      MALFORMED.send(socket, false, false, afterResponse(socket, false));
+      MALFORMED.send(socket, false, afterResponse(socket, false));
     } else {
       serve(socket, head);
     }
@@ -66,7 +69,7 @@ final class Visit extends SimpleChannelInboundHandler<Object> {
     }
     boolean stays = isGuest && request.isGet() && HttpUtil.isKeepAlive(head);
     ChannelPromise sent = afterResponse(socket, stays);
-    work.execute(() -> site.answer(request).send(socket, request.acceptsGzip(), stays, sent));
+    work.execute(() -> site.answer(request).send(socket, stays, sent));
   }
 
   private ChannelPromise afterResponse(Channel socket, boolean stays) {
