@@ -2,10 +2,12 @@ package dev.braid.client.core.worker;
 
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.SlicePages;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 
 /** A slice that a worker holds. Guarded by its {@link Inbox}. */
@@ -85,6 +87,11 @@ final class HeldSlice {
   boolean queued;
 
   long pass;
+
+  /** In a {@link PageInbox}: the offsets that follow what is safe, and what is in batches. */
+  long copiedTo = Long.MAX_VALUE;
+
+  long gatheredTo;
 
   /** The leader waits for its progress to reach this offset. */
   private long urgentOffset = Long.MAX_VALUE;
@@ -259,7 +266,7 @@ final class HeldSlice {
   /** Everything below this offset has been handled. */
   long handled() {
     Pending first = unfinished.first();
-    return first == null ? pages.consumed() : first.offset();
+    return first == null ? Math.min(copiedTo, pages.consumed()) : first.offset();
   }
 
   /**
@@ -280,6 +287,15 @@ final class HeldSlice {
 
   long bytes() {
     return pages.bytes() + unfinished.bytes();
+  }
+
+  SlicePages gathered(long from, List<Page> taken) {
+    return new SlicePages(group(), assign.lane(), assign.range(), from, gatheredTo, taken);
+  }
+
+  /** Whether its leader waits for its progress, or for its return. */
+  boolean isAwaited() {
+    return urgentOffset != Long.MAX_VALUE || state != State.ACTIVE;
   }
 
   void reportOnReaching(long offset) {

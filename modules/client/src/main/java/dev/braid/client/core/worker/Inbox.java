@@ -62,6 +62,7 @@ public final class Inbox {
 
   private int creditBytes;
   private boolean closed;
+  private boolean copies;
 
   /** When it was last asked to begin a call, as it is at every tick unless its asker hangs. */
   private long askedAt;
@@ -90,6 +91,12 @@ public final class Inbox {
     askedAt = clock.nanos();
     discountSuspension(askedAt);
     return scheduler.begin(askedAt, outcomes.isAllFailing());
+  }
+
+  /** In place of {@link #begin}, and before the worker starts. */
+  public synchronized PageInbox takeWholePages() {
+    copies = true;
+    return new PageInbox(this, slices.values(), scheduler, it -> returnOrReport(it, clock.nanos()));
   }
 
   /** Whether {@link #begin} is worth calling. */
@@ -223,6 +230,7 @@ public final class Inbox {
         slices.computeIfAbsent(assign.grant(), grant -> new HeldSlice(assign, clock.nanos()));
     slice.node = node;
     slice.onAssigned();
+    slice.copiedTo = copies ? slice.handled() : slice.copiedTo;
     scheduler.offer(slice, clock.nanos());
     shareBuffer();
     reports.send(node, slice.report());

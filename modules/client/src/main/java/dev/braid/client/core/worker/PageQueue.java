@@ -3,6 +3,7 @@ package dev.braid.client.core.worker;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Page;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.TreeMap;
 
 /** The pages of one slice, put back in order and read one message at a time. */
@@ -82,6 +83,14 @@ final class PageQueue {
       skipEmptyPages();
     }
     return message;
+  }
+
+  /** Gives up every page that is ready, unread. */
+  void moveAllTo(List<Page> taken) {
+    taken.addAll(pages);
+    pages.clear();
+    queuedBytes = 0;
+    consumed = received;
   }
 
   void dropEarlyPages() {

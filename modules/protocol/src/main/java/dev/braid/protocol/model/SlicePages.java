@@ -1,0 +1,26 @@
+package dev.braid.protocol.model;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * All of one slice's messages between two offsets, undecoded.
+ *
+ * @param group the ID of the slice's group, which a seek changes
+ * @param pages in order. They may overlap, and begin before {@code from}
+ */
+public record SlicePages(int group, long lane, Range range, long from, long to, List<Page> pages) {
+  /** Gives each message once, in order. */
+  public void forEach(Consumer<Page.Item> action) {
+    long next = from;
+    for (Page page : pages) {
+      for (Page.Reader reader = new Page.Reader(page); reader.hasNext(); ) {
+        Page.Item item = reader.nextItem();
+        if (item.offset() >= next) {
+          next = item.offset() + 1;
+          action.accept(item);
+        }
+      }
+    }
+  }
+}
