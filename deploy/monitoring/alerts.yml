@@ -92,6 +92,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} is over a minute behind on {{ $labels.topic }}."}
 
+      - alert: BraidArchiveBehind
+        expr: sum by (job, group) (max by (job, topic, group) (braid_group_lag_seconds{group=~"archive-[0-9a-f]{8}"})) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.group }} is over 10 s behind its topic."}
+
       - alert: BraidGroupNearLimit
         expr: max by (job, topic, group) (braid_group_lag_limit_ratio) > 0.5
         for: 1m

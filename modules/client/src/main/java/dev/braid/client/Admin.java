@@ -12,6 +12,7 @@ import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicChanges;
+import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import java.time.Duration;
 import java.util.List;
@@ -127,6 +128,15 @@ public interface Admin extends AutoCloseable {
    * Go on from the page's {@code to}. It fails as overtaken if {@code from} has expired.
    */
   Page searchLane(long lane, Range range, long from, long to);
+
+  /**
+   * For restores: adds encoded records to a lane of a topic whose name ends in {@link
+   * TopicInfo#RESTORING}, if the lane is open and ends at the offset. Returns where it then ends.
+   */
+  long importRecords(long lane, long offset, List<byte[]> records);
+
+  /** Gives such a topic, which must have this ID, the name without that ending. */
+  void finishRestore(String topic, int id);
 
   /** Starts, or calls off, the moving of every replica off a node. */
   void drainNode(int node, boolean draining);

@@ -222,6 +222,18 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public long importRecords(long lane, long offset, List<byte[]> records) {
+    return call(new Operation.ImportRecords(lane, offset, records), Result.Messages.class)
+        .page()
+        .to();
+  }
+
+  @Override
+  public void finishRestore(String topic, int id) {
+    call(new Operation.FinishRestore(topic, id), Result.Done.class);
+  }
+
+  @Override
   public void drainNode(int node, boolean draining) {
     call(new Operation.DrainNode(node, draining), Result.Done.class);
   }

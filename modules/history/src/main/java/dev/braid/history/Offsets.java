@@ -4,6 +4,7 @@ import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -93,13 +94,18 @@ public final class Offsets {
     return parts;
   }
 
+  /** Those that have been raised. */
+  public Set<Long> lanes() {
+    return Collections.unmodifiableSet(lanes.keySet());
+  }
+
   /** Forgets the other lanes. */
   public void retain(Set<Long> kept) {
     lanes.keySet().retainAll(kept);
   }
 
   /** They cover the range, in order. */
-  private List<Row> rowsIn(long lane, Range range) {
+  public List<Row> rowsIn(long lane, Range range) {
     NavigableMap<Long, Long> steps = lanes.get(lane);
     List<Row> rows = new ArrayList<>();
     for (long start = range.start(); start < range.end(); ) {

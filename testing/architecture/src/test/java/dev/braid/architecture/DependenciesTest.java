@@ -22,11 +22,12 @@ class DependenciesTest {
           log,       protocol
           broker,    protocol log
           history,   protocol client
+          archive,   protocol client history
           view,      protocol client history
           console,   protocol net client history view
           gateway,   protocol net client
           server,    protocol net log broker client console gateway sim.world
-          cli,       protocol client history view gateway server
+          cli,       protocol client history archive view gateway server
           sim.world, protocol
           sim,       protocol log broker client
           bench,     protocol log client server
@@ -48,7 +49,11 @@ class DependenciesTest {
   }
 
   @ParameterizedTest(name = "{0} is used only in {1}")
-  @CsvSource({"io.microraft.., log sim", "io.netty.., net console.http gateway"})
+  @CsvSource({
+    "io.microraft.., log sim",
+    "software.amazon.., archive.store",
+    "io.netty.., net console.http gateway"
+  })
   void aLibraryStaysBehindItsAdapter(String library, String modules) {
     noClasses()
         .that()

@@ -9,7 +9,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** The release archive, unpacked in a folder, and its {@code braid} run from there. */
@@ -27,6 +29,9 @@ final class Release {
 
   final Path folder;
 
+  /** Added to that of each command. */
+  final Map<String, String> environment = new HashMap<>();
+
   Release(Path folder) throws IOException {
     this.folder = folder;
     Process tar =
@@ -41,7 +46,8 @@ final class Release {
     List<String> words = new ArrayList<>(List.of(folder.resolve("braid").toString()));
     words.addAll(List.of(command.split(" ")));
     ProcessBuilder builder = new ProcessBuilder(words).directory(folder.toFile());
-    builder.environment().keySet().removeIf(name -> name.startsWith("BRAID_"));
+    builder.environment().keySet().removeIf(name -> name.matches("(BRAID|AWS)_.*"));
+    builder.environment().putAll(environment);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     return builder;
   }

@@ -287,6 +287,10 @@ final class RuleAuthorizer implements Authorizer {
               .or(() -> need(Action.ADMINISTER, it.deadLetterTopic()));
       case Operation.OnCursor it -> needOnLane(Action.ADMINISTER, it.lane());
       case Operation.Reading it -> needOnLane(Action.CONSUME, it.lane());
+      case Operation.ImportRecords it -> needOnLane(Action.ADMINISTER, it.lane());
+      case Operation.FinishRestore it ->
+          need(Action.ADMINISTER, it.topic())
+              .or(() -> need(Action.ADMINISTER, it.topic() + TopicInfo.RESTORING));
       case Operation.SplitLane it -> needOnLane(Action.ADMINISTER, it.lane());
       case Operation.MoveLane it -> needOnLane(Action.ADMINISTER, it.lane());
       case Operation.MergeLanes it ->

@@ -115,6 +115,7 @@ final class CommandOrder {
       case Operation.DeleteGroup it -> "topic " + it.topic();
       case Operation.LimitGroup it -> "topic " + it.topic();
       case Operation.SetDeadLetters it -> "topic " + it.topic();
+      case Operation.FinishRestore it -> "topic " + it.topic();
       case Operation.DrainNode it -> "node " + it.node();
       default -> "";
     };

@@ -92,6 +92,8 @@ final class Decisions {
           withGroup(set.topic(), set.group(), group -> setDeadLetters(group, set));
       case Operation.LimitGroup limit ->
           withGroup(limit.topic(), limit.group(), group -> limit(group, limit.maxLagMillis()));
+      case Operation.FinishRestore it ->
+          withTopic(it.topic() + TopicInfo.RESTORING, topic -> finishRestore(topic, it));
       case Operation.DrainNode drain -> drain(drain);
       default -> throw new AssertionError("not the controller's: " + operation);
     };
@@ -178,6 +180,17 @@ final class Decisions {
             alter.changes().applyTo(topic.settings()),
             topic.createdMillis());
     return Decision.of(new Change.TopicChanged(altered, List.of()));
+  }
+
+  private Decision finishRestore(TopicInfo draft, Operation.FinishRestore finish) {
+    if (draft.id() != finish.id()) {
+      return Decision.refuse(
+          Problem.Code.INVALID, "topic " + draft.name() + " is another restore's");
+    }
+    return metadata.topic(finish.topic()).isPresent()
+        ? Decision.refuse(
+            Problem.Code.ALREADY_EXISTS, "topic " + finish.topic() + " already exists")
+        : Decision.of(new Change.TopicChanged(draft.withName(finish.topic()), List.of()));
   }
 
   /** A group that starts again is a new one of the same name, so that all its old grants lapse. */

@@ -41,13 +41,18 @@ final class CopiedLanes {
     }
     Lane lane =
         lanes.find(before.lane).filter(LaneSeals::isWritable).orElseGet(() -> open(source.lane()));
-    for (ByteSlice record :
-        copy.records().subList((int) (before.next - copy.offset()), copy.records().size())) {
+    int held = (int) (before.next - copy.offset());
+    add(copy.records().subList(held, copy.records().size()), lanes, lane, entry, frame);
+    copies.put(source, new Progress(source, lane.id(), end));
+    return end;
+  }
+
+  /** Saves records that no producer's sequence has to admit. */
+  static void add(List<ByteSlice> records, Lanes lanes, Lane lane, Entry entry, byte[] frame) {
+    for (ByteSlice record : records) {
       lane.add(entry, frame, record.from(), record.length(), lanes.clock());
       lanes.openSegment().onSaved(lanes.clock());
     }
-    copies.put(source, new Progress(source, lane.id(), end));
-    return end;
   }
 
   /** It follows the earlier copies of its positions, so that those keep their order. */

@@ -41,6 +41,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ProduceCommand.class,
       ConsumeCommand.class,
       ReadCommand.class,
+      ArchiveCommand.class,
       GroupCommand.class,
       LaneCommand.class,
       KeyCommand.class,

@@ -1,5 +1,8 @@
 package dev.braid.cli.command;
 
+import dev.braid.archive.format.Archive;
+import dev.braid.archive.format.Identity;
+import dev.braid.archive.read.ArchiveReader;
 import dev.braid.history.Bookmark;
 import dev.braid.history.LiveLanes;
 import dev.braid.history.LiveReader;
@@ -28,7 +31,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Prints the messages of a topic, a key or a sub-key between two times, each sub-key in"
           + " order.",
-      "It joins no group, and commits nothing. Standard error says what span it covered."
+      "It joins no group, and commits nothing. Standard error says what span it covered.",
+      "With an archive, it reads that first, and then what is newer from the cluster."
     },
     exitCodeListHeading = "It ends with:%n",
     exitCodeList = {
@@ -73,6 +77,10 @@ final class ReadCommand implements Callable<Integer>, Receiver {
       description = "Keeps its place in this file, so that the same command goes on from there.")
   Optional<Path> bookmarkPath = Optional.empty();
 
+  @Option(names = "--offline", description = "Reads only the archive, and asks no cluster.")
+  boolean offline;
+
+  @Mixin StoreOptions store;
   @Mixin ClusterOptions cluster;
 
   private Optional<BookmarkFile> file;
@@ -108,8 +116,28 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   }
 
   private boolean read() {
+    if (offline) {
+      return store.use(topic, archive -> ArchiveReader.read(archive, bookmark, this));
+    } else if (!store.isGiven() && (bookmark.manifest() > 0 || bookmark.inManifest() > 0)) {
+      throw new IllegalArgumentException("the bookmark has a place in an archive: give --archive");
+    }
     return cluster.ask(
-        admin -> LiveReader.read(new LiveLanes(admin, topic, bookmark.query()), bookmark, this));
+        admin -> {
+          LiveLanes lanes = new LiveLanes(admin, topic, bookmark.query());
+          return (!store.isGiven() || store.use(topic, archive -> readBefore(lanes, archive)))
+              && LiveReader.read(lanes, bookmark, this);
+        });
+  }
+
+  private boolean readBefore(LiveLanes lanes, Archive archive) {
+    Identity identity = archive.newest().start().identity();
+    if (identity.clusterId() != lanes.clusterId() || identity.topic() != lanes.topic().id()) {
+      throw new IllegalArgumentException(
+          archive
+              + " is of another cluster, or of an earlier topic of this name: read it with"
+              + " --offline");
+    }
+    return ArchiveReader.read(archive, bookmark, this);
   }
 
   /** As they were given: an age stands for the time that it meant in the first run. */
@@ -134,7 +162,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   @Override
   public void onMissing(String which) {
     hasGap = true;
-    cluster.warn("missing: " + which + ": retention dropped them before they were read");
+    cluster.warn("missing: " + which + ": they expired before they were read");
   }
 
   @Override

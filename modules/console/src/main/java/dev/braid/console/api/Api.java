@@ -4,6 +4,7 @@ import dev.braid.client.Admin;
 import dev.braid.history.Query;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
+import dev.braid.view.ArchiveLag;
 import dev.braid.view.GroupLag;
 import dev.braid.view.Health;
 import dev.braid.view.HotKey;
@@ -27,7 +28,12 @@ public final class Api {
 
   record OfCluster(Health health, List<TopicRow> topics) {}
 
-  record OfTopic(long timeMillis, Timeline lineage, List<HotKey> hotKeys, List<GroupLag> groups) {}
+  record OfTopic(
+      long timeMillis,
+      Timeline lineage,
+      List<HotKey> hotKeys,
+      List<GroupLag> groups,
+      List<ArchiveLag> archives) {}
 
   private record Look(Snapshot snapshot, long timeMillis, long staleAt) {}
 
@@ -52,7 +58,8 @@ public final class Api {
             look.timeMillis,
             Timeline.of(now, topic),
             HotKey.hottest(now, List.of(topic), HOT_KEYS),
-            now.groupsOf(topic).map(group -> GroupLag.of(now, topic, group).behind()).toList()));
+            now.groupsOf(topic).map(group -> GroupLag.of(now, topic, group).behind()).toList(),
+            ArchiveLag.of(now, topic)));
   }
 
   /** Either time may be blank. */

@@ -1,0 +1,29 @@
+package dev.braid.archive.format;
+
+import dev.braid.history.Offsets;
+import java.util.List;
+
+/**
+ * One step of an archive. Manifests are numbered from 0 with no gap. The objects of those up to any
+ * one, in order, have a prefix of each sub-key, and each message once.
+ *
+ * @param timeMillis when it was written, by the keeper's clock; and never before the last was
+ * @param objects those that are new since the last
+ * @param archived how far all the objects so far reach
+ */
+public record Manifest(
+    Start start,
+    long number,
+    long timeMillis,
+    List<DataObject> objects,
+    List<Offsets.Row> archived,
+    TopicState topic) {
+  static final Packed<Manifest> PACKED = new Packed<>(Manifest.class);
+
+  /**
+   * How the archive began. A seek gives a group another ID, and might leave a gap.
+   *
+   * @param droppedMillis the time up to which retention had already dropped messages; or 0
+   */
+  public record Start(Identity identity, int copiersGroup, int keeperGroup, long droppedMillis) {}
+}

@@ -1,0 +1,99 @@
+package dev.braid.archive.read;
+
+import dev.braid.archive.format.Archive;
+import dev.braid.archive.format.Manifest;
+import dev.braid.history.Bookmark;
+import dev.braid.history.LiveReader;
+import dev.braid.history.Query;
+import dev.braid.history.Receiver;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Page;
+import java.util.List;
+import java.util.stream.Gatherers;
+
+/**
+ * Reads a query's messages from an archive, each once and each sub-key in order. It leaves its
+ * bookmark where a {@link LiveReader} can go on.
+ */
+public final class ArchiveReader {
+  /** For one key. A whole topic's objects take 8 MB and more of the heap each. */
+  private static final int CONCURRENT_READS = 16;
+
+  private static final int CONCURRENT_WHOLE_READS = 4;
+
+  private record Read(long manifest, List<Page.Item> items) {}
+
+  private final Bookmark bookmark;
+  private final Receiver receiver;
+  private final long first;
+  private final long last;
+
+  /** How many wanted messages the bookmark's manifest has had. */
+  private long seen;
+
+  private ArchiveReader(Bookmark bookmark, Receiver receiver, long last) {
+    this.bookmark = bookmark;
+    this.receiver = receiver;
+    this.first = bookmark.manifest();
+    this.last = last;
+  }
+
+  /** Gives what lies between the bookmark and the newest manifest. False if it was told to stop. */
+  public static boolean read(Archive archive, Bookmark bookmark, Receiver receiver) {
+    Manifest newest = archive.newest();
+    passExpired(archive.expired(), newest.start(), bookmark, receiver);
+    var reader = new ArchiveReader(bookmark, receiver, newest.number());
+    Query query = bookmark.query();
+    boolean finished =
+        new ObjectSearch(archive, newest, query.range(), query)
+            .in(reader.first, reader.last)
+            .gather(
+                Gatherers.mapConcurrent(
+                    query.key().isPresent() ? CONCURRENT_READS : CONCURRENT_WHOLE_READS,
+                    it ->
+                        new Read(
+                            it.manifest(),
+                            it.object().map(object -> object.read(archive)).orElse(List.of()))))
+            .allMatch(reader::give);
+    if (finished && reader.first <= reader.last) {
+      bookmark.moveTo(reader.last + 1, 0);
+      bookmark.given().raise(newest.archived());
+    }
+    return finished;
+  }
+
+  private static void passExpired(
+      Archive.Expired expired, Manifest.Start start, Bookmark bookmark, Receiver receiver) {
+    boolean isNew = bookmark.bindTo(start.identity().clusterId(), start.identity().topic());
+    if (isNew) {
+      bookmark.noteDropped(Math.max(start.droppedMillis(), expired.newestMillis()));
+    }
+    if (bookmark.manifest() < expired.manifests()) {
+      if (!isNew && expired.newestMillis() >= bookmark.query().fromMillis()) {
+        receiver.onMissing("manifests " + bookmark.manifest() + " to " + (expired.manifests() - 1));
+      }
+      bookmark.moveTo(expired.manifests(), 0);
+    }
+  }
+
+  private boolean give(Read read) {
+    if (read.manifest > bookmark.manifest()) {
+      bookmark.moveTo(read.manifest, 0);
+      seen = 0;
+    }
+    double share = (double) (read.manifest - first) / (last + 1 - first);
+    for (Page.Item item : read.items) {
+      Delivery delivery = item.decode(1);
+      if (bookmark.query().matches(delivery)
+          && ++seen > bookmark.inManifest()
+          && !bookmark.given().hasPassed(item)) {
+        if (!receiver.wantsMore(share)) {
+          return false;
+        }
+        receiver.onMessage(delivery);
+        bookmark.moveTo(read.manifest, seen);
+      }
+    }
+    return receiver.wantsMore(share);
+  }
+}

@@ -1,0 +1,2 @@
+/** Finds messages in an archive, with no cluster. */
+package dev.braid.archive.read;

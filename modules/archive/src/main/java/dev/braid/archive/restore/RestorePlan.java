@@ -1,0 +1,146 @@
+package dev.braid.archive.restore;
+
+import dev.braid.archive.format.Archive;
+import dev.braid.archive.format.ArchiveException;
+import dev.braid.archive.format.Manifest;
+import dev.braid.archive.format.TopicState;
+import dev.braid.archive.read.ObjectSearch;
+import dev.braid.history.Offsets;
+import dev.braid.history.Query;
+import dev.braid.history.Span;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * The order in which a restore writes messages and creates groups. A group that is created at the
+ * topic's end gets all that is written later. So pass 0 has what every group had handled; then each
+ * group is created in turn, the slowest first, and followed by a pass of what it had not handled
+ * and all later groups had.
+ *
+ * <p>Each sub-key keeps its order, since what a group has handled is a prefix of it. A group gets
+ * again only what it had handled and a later group had not.
+ */
+public final class RestorePlan {
+  private static final int CONCURRENT_READS = 4;
+
+  private final Archive archive;
+  private final Manifest manifest;
+  private final Scope scope;
+  private final List<TopicState.Group> groups;
+  private final long first;
+
+  /** The parked sub-keys' messages from before the first manifest. */
+  private final List<ObjectSearch.Found> parked;
+
+  public RestorePlan(Archive archive, Manifest manifest, Scope scope) {
+    this.archive = archive;
+    this.manifest = manifest;
+    this.scope = scope;
+    this.groups =
+        manifest.topic().groups().stream()
+            .filter(it -> !it.hold().overtaken())
+            .sorted(Comparator.comparingDouble(it -> -backlogOf(it)))
+            .toList();
+    if (scope == Scope.UNHANDLED && groups.isEmpty()) {
+      throw new IllegalArgumentException("the topic had no group, so no message was unhandled");
+    }
+    long oldest = archive.expired().manifests();
+    long needed = firstNeeded(oldest);
+    this.first = scope == Scope.ALL ? oldest : needed;
+    this.parked =
+        groups.stream()
+            .flatMap(it -> it.parked().stream())
+            .distinct()
+            .flatMap(it -> search(Range.only(it)).in(oldest, first - 1))
+            .filter(it -> it.object().isPresent())
+            .toList();
+  }
+
+  /** About how many archived messages it had yet to handle. */
+  private double backlogOf(TopicState.Group group) {
+    Offsets handled = Offsets.of(group.handled());
+    handled.raise(manifest.topic().expired());
+    double messages = 0;
+    for (Offsets.Row row : manifest.archived()) {
+      for (Span span : handled.ahead(List.of(new Span(row.lane(), row.range(), 0, row.offset())))) {
+        messages += (double) (span.to() - span.from()) * span.range().width() / row.range().width();
+      }
+    }
+    return messages;
+  }
+
+  private long firstNeeded(long oldest) {
+    List<Boundary> boundaries =
+        scope == Scope.UNHANDLED ? ofGroups() : List.of(Boundary.ofRetention(manifest));
+    long needed =
+        archive.firstManifest(
+            manifest.number(),
+            earlier -> !boundaries.stream().allMatch(it -> it.hasPassed(earlier)));
+    if (needed == oldest && oldest > 0) {
+      throw new ArchiveException(
+          "manifest "
+              + manifest.number()
+              + " of "
+              + archive
+              + " needs messages that have expired: restore a later one");
+    }
+    return needed;
+  }
+
+  private List<Boundary> ofGroups() {
+    return groups.stream().map(it -> Boundary.of(manifest, it)).toList();
+  }
+
+  private ObjectSearch search(Range range) {
+    return new ObjectSearch(archive, manifest, range, Query.ALL);
+  }
+
+  /** Group N is created between pass N and the next. Those that were overtaken are left out. */
+  public List<TopicState.Group> groups() {
+    return groups;
+  }
+
+  /** The oldest manifest that it reads. */
+  long firstManifest() {
+    return parked.stream().mapToLong(ObjectSearch.Found::manifest).min().orElse(first);
+  }
+
+  /** The messages of a pass, in the order in which to write them. */
+  public Stream<List<Page.Item>> pass(int pass) {
+    List<Boundary> boundaries = new ArrayList<>(ofGroups());
+    boundaries.addFirst(Boundary.ofRetention(manifest));
+    if (pass == 0 && scope == Scope.UNHANDLED) {
+      return Stream.empty();
+    }
+    return Stream.<Supplier<Stream<ObjectSearch.Found>>>of(
+            parked::stream, () -> search(Range.ALL).in(first, manifest.number()))
+        .flatMap(Supplier::get)
+        .flatMap(it -> it.object().stream())
+        .map(it -> it.withSpans(spansOf(pass, boundaries, it.spans())))
+        .filter(it -> !it.spans().isEmpty())
+        .gather(Gatherers.mapConcurrent(CONCURRENT_READS, it -> it.read(archive)));
+  }
+
+  /** Those that are beyond the pass's own boundary, and no later one. */
+  private List<Span> spansOf(int pass, List<Boundary> boundaries, List<Span> spans) {
+    List<Span> rest = spans;
+    for (int level = boundaries.size() - 1; level > 0 || scope != Scope.ALL; level--) {
+      List<Span> passed = new ArrayList<>();
+      List<Span> beyond = new ArrayList<>();
+      for (Span span : rest) {
+        boundaries.get(level).divide(span, passed, beyond);
+      }
+      if (level == pass) {
+        return beyond;
+      }
+      rest = passed;
+    }
+    return rest;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.braid.archive.store;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/**
+ * A prefix in a bucket. The SDK finds the credentials and the region, as it does for any program.
+ */
+final class S3Store implements Store {
+  static final String SCHEME = "s3://";
+  private static final Duration ATTEMPT = Duration.ofSeconds(20);
+  private static final Duration CALL = Duration.ofSeconds(45);
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int PAST_THE_END = 416;
+
+  private final String location;
+  private final String bucket;
+  private final String prefix;
+  private final S3Client s3;
+
+  S3Store(String url, Optional<URI> endpoint) {
+    String[] parts = url.substring(SCHEME.length()).replaceAll("/+$", "").split("/+", 2);
+    if (parts[0].isEmpty()) {
+      throw new IllegalArgumentException("'" + url + "' names no bucket");
+    } else if (endpoint.filter(it -> !it.toString().matches("https?://.+")).isPresent()) {
+      throw new IllegalArgumentException("an endpoint begins with https:// or http://");
+    }
+    bucket = parts[0];
+    prefix = parts.length == 1 ? "" : parts[1] + "/";
+    location = SCHEME + String.join("/", parts);
+    // Many stores refuse the SDK's own checksums. All check Content-MD5, and every block has a CRC.
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))
+            .overrideConfiguration(it -> it.apiCallAttemptTimeout(ATTEMPT).apiCallTimeout(CALL));
+    endpoint.ifPresent(it -> builder.endpointOverride(it).forcePathStyle(true));
+    s3 = call("open", "", builder::build);
+  }
+
+  @Override
+  public boolean create(String name, byte[] bytes) {
+    String md5 = Md5Utils.md5AsBase64(bytes);
+    return call(
+        "write",
+        name,
+        () -> {
+          try {
+            s3.putObject(
+                it -> it.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5),
+                RequestBody.fromBytes(bytes));
+            return true;
+          } catch (S3Exception e) {
+            return ifStatus(e, PRECONDITION_FAILED, false);
+          }
+        });
+  }
+
+  @Override
+  public Optional<byte[]> read(String name, long from, int length) {
+    String range = "bytes=" + from + "-" + (from + length - 1);
+    return call(
+        "read",
+        name,
+        () -> {
+          try {
+            return Optional.of(
+                s3.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name).range(range))
+                    .asByteArrayUnsafe());
+          } catch (NoSuchKeyException missing) {
+            return Optional.empty();
+          } catch (S3Exception e) {
+            return ifStatus(e, PAST_THE_END, Optional.of(new byte[0]));
+          }
+        });
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    String start = prefix + folder + "/";
+    return call(
+        "list",
+        folder,
+        () ->
+            s3.listObjectsV2Paginator(it -> it.bucket(bucket).prefix(start).delimiter("/")).stream()
+                .flatMap(
+                    page ->
+                        Stream.concat(
+                            page.contents().stream().map(S3Object::key),
+                            page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                .map(key -> key.substring(start.length()).replace("/", ""))
+                .sorted()
+                .toList());
+  }
+
+  @Override
+  public void delete(String name) {
+    call("delete", name, () -> s3.deleteObject(it -> it.bucket(bucket).key(prefix + name)));
+  }
+
+  private static <T> T ifStatus(S3Exception e, int status, T answer) {
+    if (e.statusCode() != status) {
+      throw e;
+    }
+    return answer;
+  }
+
+  private <T> T call(String verb, String name, Supplier<T> request) {
+    try {
+      return request.get();
+    } catch (SdkException e) {
+      throw new StoreException(
+          "cannot " + verb + " " + location + "/" + name + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    s3.close();
+  }
+
+  @Override
+  public String toString() {
+    return location;
+  }
+}

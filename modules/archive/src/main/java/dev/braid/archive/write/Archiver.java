@@ -1,0 +1,52 @@
+package dev.braid.archive.write;
+
+import dev.braid.archive.format.Archive;
+import dev.braid.archive.store.StoreException;
+import dev.braid.client.Braid;
+import dev.braid.client.BraidException;
+import dev.braid.client.SendException;
+import dev.braid.protocol.wire.Problem;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a topic's archive up to date, with any others that do. After a failure of the store or the
+ * cluster it gives up its slices, and starts again once both answer.
+ */
+public final class Archiver {
+  private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  private Archiver() {}
+
+  /** Runs until it is told to stop. It throws if it cannot start, or if no retry could help. */
+  public static void run(Braid braid, Archive archive, CompletableFuture<Void> stop) {
+    for (boolean started = false; !stop.isDone(); ) {
+      try (Attempt attempt = new Attempt(braid, archive, Opening.open(braid.admin(), archive))) {
+        started = true;
+        LOG.info("archiving {} to {}", archive.topic(), archive);
+        attempt.runUntil(stop);
+      } catch (RuntimeException thrown) {
+        Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+        if (!started || !mayPass(failure)) {
+          throw thrown;
+        }
+        LOG.warn("not archiving {}, and trying again: {}", archive.topic(), failure.getMessage());
+        LockSupport.parkNanos(PAUSE.toNanos());
+      }
+    }
+  }
+
+  private static boolean mayPass(Throwable failure) {
+    return switch (failure) {
+      case StoreException _ -> true;
+      case SendException it -> it.isRetriable() || it.outcome() == SendException.Outcome.UNKNOWN;
+      case BraidException it -> it.code() == Problem.Code.UNAVAILABLE;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,135 @@
+package dev.braid.archive.write;
+
+import dev.braid.archive.format.Archive;
+import dev.braid.archive.format.DataObject;
+import dev.braid.archive.format.Identity;
+import dev.braid.archive.format.Index;
+import dev.braid.archive.format.Manifest;
+import dev.braid.archive.format.Receipt;
+import dev.braid.client.Admin;
+import dev.braid.client.Braid;
+import dev.braid.client.Copier;
+import dev.braid.client.Producer;
+import dev.braid.history.ArchiveNames;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.SlicePages;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One process's part in an archive, until anything fails: a copier of the topic, a keeper that
+ * works whenever it is given the receipts, and the producer between them.
+ */
+final class Attempt implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
+  private static final String NAME = "braid archive, process " + ProcessHandle.current().pid();
+
+  /** A slice whose progress stands for 500 ms delays merges, so this leaves half for the upload. */
+  private static final Copier.Options COPIER = new Copier.Options(NAME, Duration.ofMillis(250), 4);
+
+  private static final Copier.Options KEEPER = new Copier.Options(NAME, Duration.ofMillis(450), 1);
+  private static final Duration TICK = Duration.ofSeconds(1);
+  private static final Duration INDEXER_PAUSE = Duration.ofMinutes(1);
+
+  private final Archive archive;
+  private final Admin admin;
+  private final Identity identity;
+  private final Producer receipts;
+  private final Indexer indexer;
+  private final List<Copier> copiers;
+  private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+  private CompletableFuture<?> indexing = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> observing = CompletableFuture.completedFuture(null);
+  private volatile Optional<Observation> observed = Optional.empty();
+
+  Attempt(Braid braid, Archive archive, Identity identity) {
+    ArchiveNames names = ArchiveNames.of(archive.topic(), identity.id());
+    this.archive = archive;
+    this.identity = identity;
+    this.admin = braid.admin();
+    this.indexer = new Indexer(archive, Index.MOST_MANIFESTS);
+    this.receipts = braid.producer(names.receipts());
+    this.copiers =
+        List.of(
+            braid.copier(names.topic(), names.group(), COPIER, this::upload),
+            braid.copier(
+                names.receipts(),
+                names.group(),
+                KEEPER,
+                new Keeper(archive, this::observe, this::index)));
+  }
+
+  /** Returns once it has been told to stop, and throws whatever fails first. */
+  void runUntil(CompletableFuture<Void> stop) {
+    CompletableFuture<?> ended =
+        CompletableFuture.anyOf(stop, copiers.getFirst().stopped(), copiers.getLast().stopped());
+    Thread waiting = Thread.currentThread();
+    var _ = ended.whenComplete((_, _) -> LockSupport.unpark(waiting));
+    while (!ended.isDone()) {
+      send(new byte[0]); // The keeper saves the groups' progress even when nothing is copied.
+      if (!ended.isDone()) {
+        LockSupport.parkNanos(TICK.toNanos());
+      }
+    }
+    ended.join();
+    copiers.forEach(Copier::close);
+  }
+
+  private Runnable upload(List<SlicePages> batch) {
+    List<Integer> groups = batch.stream().map(SlicePages::group).distinct().toList();
+    byte[] receipt = Receipt.PACKED.pack(new Receipt(groups, DataObject.write(archive, batch)));
+    return () -> send(receipt);
+  }
+
+  private void send(byte[] receipt) {
+    receipts.send(Message.of("receipts", "", receipt)).join();
+  }
+
+  /** The last observation, so that a node which is slow to answer delays no manifest. */
+  private Optional<Observation> observe() {
+    if (observing.isDone()) {
+      observing =
+          CompletableFuture.runAsync(() -> observed = Observation.take(admin, identity), background)
+              .exceptionally(failure -> warn("groups' progress is not being archived", failure));
+    }
+    return observed;
+  }
+
+  private void index(Manifest newest) {
+    if (indexing.isDone()) {
+      Executor later =
+          CompletableFuture.delayedExecutor(INDEXER_PAUSE.toSeconds(), TimeUnit.SECONDS);
+      indexing =
+          CompletableFuture.runAsync(() -> indexer.catchUp(newest), background)
+              .exceptionallyCompose(
+                  failure -> {
+                    warn("the archive is not being indexed", failure);
+                    return CompletableFuture.runAsync(() -> {}, later);
+                  });
+    }
+  }
+
+  private Void warn(String what, Throwable failure) {
+    if (!background.isShutdown()) {
+      LOG.warn("{}: {}", what, failure.getCause().getMessage());
+    }
+    return null;
+  }
+
+  /** As a crash would. */
+  @Override
+  public void close() {
+    copiers.forEach(Copier::abort);
+    receipts.abort();
+    background.shutdownNow();
+  }
+}

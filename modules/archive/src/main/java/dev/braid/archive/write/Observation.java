@@ -1,0 +1,188 @@
+package dev.braid.archive.write;
+
+import dev.braid.archive.format.Identity;
+import dev.braid.archive.format.TopicState;
+import dev.braid.client.Admin;
+import dev.braid.history.ArchiveNames;
+import dev.braid.history.Offsets;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicInfo;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What the cluster said of a topic at about one moment, and what a manifest takes from that. */
+final class Observation {
+  /**
+   * A lane is remembered for this many manifests after it is retired, which is at least half a day.
+   * A copier that is frozen for longer may add its last batch again.
+   */
+  private static final long REMEMBER_MANIFESTS = 100_000;
+
+  private final ClusterView view;
+  private final TopicInfo topic;
+  private final List<NodeReport.OfLane> lanes;
+  private final Set<Long> listed;
+
+  Observation(ClusterView view, TopicInfo topic, List<NodeReport.OfLane> lanes) {
+    this.view = view;
+    this.topic = topic;
+    this.lanes = lanes;
+    this.listed =
+        view.lanes().stream()
+            .filter(it -> it.topic() == topic.id())
+            .map(LaneInfo::id)
+            .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Empty if the node that answers does not know the topic. */
+  static Optional<Observation> take(Admin admin, Identity identity) {
+    ClusterView view = admin.cachedCluster();
+    return view.topics().stream()
+        .filter(it -> it.id() == identity.topic() && view.clusterId() == identity.clusterId())
+        .findAny()
+        .map(topic -> take(admin, view, topic));
+  }
+
+  static Observation take(Admin admin, ClusterView view, TopicInfo topic) {
+    return new Observation(
+        view,
+        topic,
+        admin.inspect(view).stream()
+            .flatMap(it -> it.lanes().stream())
+            .filter(it -> it.topic() == topic.id())
+            .toList());
+  }
+
+  /** The state for a manifest. Lanes that are long retired are dropped, from the offsets too. */
+  TopicState update(TopicState before, Offsets archived, long manifest) {
+    if (view.version() < before.version()) {
+      return before;
+    }
+    Map<Long, Long> since = new HashMap<>();
+    before.unlisted().forEach(it -> since.put(it.lane(), it.sinceManifest()));
+    boolean complete = isComplete();
+    List<TopicState.Unlisted> unlisted =
+        archived.lanes().stream()
+            .filter(lane -> !listed.contains(lane))
+            .map(lane -> new TopicState.Unlisted(lane, since.getOrDefault(lane, manifest)))
+            .filter(
+                it ->
+                    manifest - it.sinceManifest() < REMEMBER_MANIFESTS
+                        || !complete
+                        || isReported(it.lane()))
+            .toList();
+    Set<Long> kept = new HashSet<>(listed);
+    unlisted.forEach(it -> kept.add(it.lane()));
+    archived.retain(kept);
+
+    Offsets expired = Offsets.of(before.expired());
+    lanes.forEach(it -> expired.raise(it.lane(), Range.ALL, it.startOffset()));
+    before.listed().stream()
+        .filter(lane -> !listed.contains(lane))
+        .forEach(retired -> expired.raise(retired, Range.ALL, Offsets.FINISHED));
+    expired.retain(kept);
+    List<TopicState.Group> groups =
+        view.groups().stream()
+            .filter(
+                it ->
+                    it.topic() == topic.id()
+                        && ArchiveNames.find(topic.name(), it.name()).isEmpty())
+            .map(
+                it ->
+                    update(
+                        it,
+                        before.groups().stream().filter(old -> old.id() == it.id()).findAny(),
+                        kept))
+            .toList();
+    return new TopicState(
+        view.version(),
+        topic.startingLanes(),
+        topic.settings(),
+        List.copyOf(listed),
+        unlisted,
+        expired.rows(),
+        groups);
+  }
+
+  /**
+   * A parked sub-key passes from a lane to its child, and their leaders answer at different
+   * moments. So it counts as parked until all have answered, with none waiting for a parent.
+   */
+  private TopicState.Group update(
+      GroupInfo group, Optional<TopicState.Group> before, Set<Long> kept) {
+    List<NodeReport.OfCursor> cursors = lanes.stream().flatMap(it -> cursorOf(group, it)).toList();
+    Set<Long> parked = new TreeSet<>();
+    cursors.forEach(cursor -> cursor.parked().forEach(it -> parked.add(it.subKey().position())));
+    if (!isComplete() || cursors.stream().anyMatch(it -> !it.waitingFor().isEmpty())) {
+      before.ifPresent(it -> parked.addAll(it.parked()));
+    }
+    Set<Long> doubtful = group.deadLetters().isPresent() ? mayHavePassedOn(cursors) : Set.of();
+    Offsets handled = Offsets.of(before.map(TopicState.Group::handled).orElse(List.of()));
+    for (NodeReport.OfLane lane : lanes) {
+      cursorOf(group, lane)
+          .flatMap(cursor -> cursor.slices().stream())
+          .filter(slice -> slice.offset() < lane.endOffset() || !doubtful.contains(lane.lane()))
+          .forEach(slice -> handled.raise(lane.lane(), slice.range(), slice.offset()));
+    }
+    handled.retain(kept);
+    return new TopicState.Group(
+        group.id(),
+        group.name(),
+        group.settings().strict(),
+        group.hold(),
+        group
+            .deadLetters()
+            .map(it -> new TopicState.DeadLetters(nameOf(it.topic()), it.attempts())),
+        handled.rows(),
+        List.copyOf(parked));
+  }
+
+  /** The sealed lanes with a child that has not shown which parked sub-keys it has inherited. */
+  private Set<Long> mayHavePassedOn(List<NodeReport.OfCursor> cursors) {
+    Set<Long> reported = reported();
+    Set<Long> parents = sealedUnknownToTheView();
+    cursors.forEach(it -> parents.addAll(it.waitingFor()));
+    view.lanes().stream()
+        .filter(it -> !reported.contains(it.id()))
+        .forEach(it -> parents.addAll(it.parents()));
+    return parents;
+  }
+
+  private static Stream<NodeReport.OfCursor> cursorOf(GroupInfo group, NodeReport.OfLane lane) {
+    return lane.cursors().stream().filter(it -> it.group() == group.id());
+  }
+
+  private boolean isComplete() {
+    return reported().containsAll(listed) && sealedUnknownToTheView().isEmpty();
+  }
+
+  private Set<Long> sealedUnknownToTheView() {
+    Set<Long> sealed = new HashSet<>();
+    lanes.stream().filter(NodeReport.OfLane::sealed).forEach(it -> sealed.add(it.lane()));
+    view.seals().forEach(seal -> seal.parents().forEach(sealed::remove));
+    return sealed;
+  }
+
+  private Set<Long> reported() {
+    return lanes.stream().map(NodeReport.OfLane::lane).collect(Collectors.toSet());
+  }
+
+  private boolean isReported(long lane) {
+    return lanes.stream().anyMatch(it -> it.lane() == lane);
+  }
+
+  private String nameOf(int topicId) {
+    return view.topics().stream().filter(it -> it.id() == topicId).findAny().orElseThrow().name();
+  }
+}
