@@ -27,7 +27,8 @@ class DependenciesTest {
           console,   protocol net client history view
           gateway,   protocol net client
           server,    protocol net log broker client console gateway sim.world
-          cli,       protocol client history archive view gateway server
+          migration, protocol log broker
+          cli,       protocol client history archive view gateway server migration
           sim.world, protocol
           sim,       protocol log broker client
           bench,     protocol log client server

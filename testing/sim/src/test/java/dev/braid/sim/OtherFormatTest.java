@@ -90,7 +90,12 @@ class OtherFormatTest {
   void andOnAFolderOf6f46935() throws IOException {
     byte[] old =
         java.nio.file.Files.readAllBytes(Path.of("src/test/resources/directory-of-6f46935"));
-    assertRefused("node", "directory", _ -> old, "a layout from before c79de7e");
+    assertRefused(
+        "node",
+        "directory",
+        _ -> old,
+        "a layout from before c79de7e, such as that of 6f46935. Start the release that wrote it, or"
+            + " see 'braid cluster migrate");
   }
 
   private static int lengthOf(byte[] log, int frameAt) {

@@ -110,8 +110,12 @@ class OldFoldersIT {
         .containsExactlyInAnyOrderElementsOf(ids);
   }
 
-  /** First deliveries. Values count up, so they show each sub-key's order. */
   private List<Delivery> read(String group, int count) {
+    return read(cluster, group, count);
+  }
+
+  /** First deliveries. Values count up, so they show each sub-key's order. */
+  static List<Delivery> read(TestCluster cluster, String group, int count) {
     String[] names = group.split("/", -1);
     Map<MessageId, Delivery> first = Collections.synchronizedMap(new LinkedHashMap<>());
     try (Worker _ =

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
     name = "cluster",
     description =
         "Starts and stops a local cluster; founds, checks, upgrades or restores any cluster.",
-    subcommands = {InitCommand.class, RestoreCommand.class})
+    subcommands = {InitCommand.class, RestoreCommand.class, MigrateCommand.class})
 final class ClusterCommand {
   private static final int DEFAULT_NODES = 3;
   private static final int REPLICAS = 3;

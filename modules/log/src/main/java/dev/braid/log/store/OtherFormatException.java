@@ -8,6 +8,7 @@ import dev.braid.protocol.codec.Format;
  */
 public final class OtherFormatException extends IllegalStateException {
   private static final long serialVersionUID = 1;
+  private static final String MIGRATE = ", or see 'braid cluster migrate --help'";
 
   private final int format;
   private final String detail;
@@ -18,8 +19,8 @@ public final class OtherFormatException extends IllegalStateException {
    */
   public OtherFormatException(String what, int format, String detail) {
     super(
-        "the data folder is another release's: this one cannot read %s, which %s. Start the release that wrote it"
-            .formatted(what, explain(format, detail)));
+        "the data folder is another release's: this one cannot read %s, which %s. Start the release that wrote it%s"
+            .formatted(what, explain(format, detail), format == Format.OLDEST ? MIGRATE : ""));
     this.format = format;
     this.detail = detail;
   }
@@ -41,8 +42,7 @@ public final class OtherFormatException extends IllegalStateException {
     }
     // Releases before c79de7e changed their layout and kept the number.
     return format == Format.OLDEST
-        ? "has a layout from before c79de7e, such as that of 6f46935, for which there is no"
-            + " migration"
+        ? "has a layout from before c79de7e, such as that of 6f46935"
         : "holds something that format %d does not have (%s)".formatted(format, detail);
   }
 }
