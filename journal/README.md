@@ -79,6 +79,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Judging a node against its peers](churn.md)
 - [Tenants](tenants.md): limits at the decoder, and a fair share of the loop
 - [Stored formats](stored-formats.md): one number, and `@Since`
+- [Rolling upgrades](rolling-upgrades.md): frames that say their format, and a format that spreads
+- [Migrating 6f46935](migration.md): a whole cluster at once, into a frozen layout
 
 **Evidence**
 - [Bugs](bugs), a page for each; and [those of earlier rounds](bugs.md)

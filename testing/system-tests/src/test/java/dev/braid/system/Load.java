@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Stream;
 
 /** About 4,000 pipelined messages a second over every lane of a topic, and a group reading them. */
@@ -50,6 +51,7 @@ final class Load implements AutoCloseable {
   private final Set<MessageId> handled = ConcurrentHashMap.newKeySet();
   private final Queue<Delivery> delivered = new ConcurrentLinkedQueue<>();
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+  private final LongAccumulator longestNanos = new LongAccumulator(Math::max, 0);
   private volatile long rounds;
   private volatile boolean sending = true;
 
@@ -67,6 +69,12 @@ final class Load implements AutoCloseable {
   /** Waits until all that has been sent, and then more for every order, is saved and delivered. */
   void awaitProgress() {
     awaitRounds(rounds + 5 * ORDERS_PER_PRODUCER);
+  }
+
+  /** For a test to print. None may assert it, since it depends on the machine. */
+  String summary() {
+    return "%d writes; the longest waited %d ms"
+        .formatted(acknowledged.size(), longestNanos.get() / 1_000_000);
   }
 
   /** Splits the lane that holds a key, which puts children in other logs. */
@@ -158,10 +166,12 @@ final class Load implements AutoCloseable {
   private void send() {
     for (long round = 0; sending; rounds = ++round) {
       for (Producer producer : producers) {
+        long began = System.nanoTime();
         try {
           producer
               .send(message(new MessageId(producer.id(), round)))
               .thenAccept(acknowledged::add)
+              .thenRun(() -> longestNanos.accumulate(System.nanoTime() - began))
               .exceptionally(this::record);
         } catch (RuntimeException e) {
           record(e);

@@ -48,7 +48,11 @@ final class Wire implements AutoCloseable {
   }
 
   Reply next() throws IOException {
-    return Reply.CODEC.decode(in.readNBytes(in.readInt()));
+    return Reply.CODEC.decode(nextFrame());
+  }
+
+  byte[] nextFrame() throws IOException {
+    return in.readNBytes(in.readInt());
   }
 
   /** How many answers a reply holds: a refusal is one, and so is each row of acknowledgements. */

@@ -4,6 +4,7 @@ import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.PeerMessage.Relayed;
 import dev.braid.broker.cluster.PeerMessage.RelayedBack;
 import dev.braid.broker.cluster.PeerMessage.RelayedBack.ToClient;
+import dev.braid.protocol.codec.FrameCodec;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
@@ -129,7 +130,7 @@ public final class RelayReceiver {
     private final int format;
 
     RelayedClient(long id, int format) {
-      this.format = format;
+      this.format = FrameCodec.requireSpoken(format);
       this.id = id;
     }
 

@@ -97,6 +97,14 @@ public final class FrameCodec<T> extends Codec<T> {
     return isMarked(frame) ? frame.bytes()[frame.from() + 1] & 0xFF : Format.FIRST_ROLLING;
   }
 
+  /** For a client's format, as another node passes it on. */
+  public static int requireSpoken(int format) {
+    if (format < Format.FIRST_ROLLING || format > Format.CURRENT) {
+      throw new MalformedException("no frame is sent in format " + format);
+    }
+    return format;
+  }
+
   private static boolean isMarked(ByteSlice frame) {
     return frame.length() >= MARK_BYTES && frame.bytes()[frame.from()] == (byte) MARK;
   }
