@@ -5,6 +5,9 @@ tests:
     input_series:
       - {series: 'up{job="braid", instance="b"}', values: 1x60 0x30}
       - {series: 'braid_ready{job="braid"}', values: 1x60 0x30}
+      - {series: 'braid_certificate_renewal_due{job="braid"}', values: 0x60 1x30}
+      - {series: 'braid_certificate_remaining_seconds{job="braid"}', values: 4800-60x90}
+      - {series: 'braid_certificate_refused{job="braid"}', values: 0x60 1x30}
       - {series: 'braid_cluster_logs{job="braid"}', values: 2x90}
       - {series: 'braid_log_leader{job="braid", log="0"}', values: 1x90}
       - {series: 'braid_log_leader{job="braid", log="1"}', values: 1x60 0x30}
@@ -40,6 +43,9 @@ tests:
         exp_samples:
           - {value: 1, labels: '{alertname="BraidNodeDown"}'}
           - {value: 1, labels: '{alertname="BraidNodeNotReady"}'}
+          - {value: 1, labels: '{alertname="BraidCertificateExpiring"}'}
+          - {value: 1, labels: '{alertname="BraidCertificateExpired"}'}
+          - {value: 1, labels: '{alertname="BraidCertificateRefused"}'}
           - {value: 1, labels: '{alertname="BraidLogWithoutLeader"}'}
           - {value: 1, labels: '{alertname="BraidLogUnderReplicated"}'}
           - {value: 1, labels: '{alertname="BraidReplicaWaiting"}'}

@@ -14,6 +14,22 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} has not joined, or has not caught up."}
 
+      - alert: BraidCertificateExpiring
+        expr: braid_certificate_renewal_due == 1
+        labels: {severity: warning}
+        annotations: {summary: "A certificate that {{ $labels.instance }} needs is near its end."}
+
+      - alert: BraidCertificateExpired
+        expr: braid_certificate_remaining_seconds <= 0
+        labels: {severity: critical}
+        annotations: {summary: "A certificate that {{ $labels.instance }} needs has expired."}
+
+      - alert: BraidCertificateRefused
+        expr: braid_certificate_refused == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot use its new credentials, and could not restart."}
+
       - alert: BraidLogWithoutLeader
         expr: max by (job) (braid_cluster_logs) - count by (job) (max by (job, log) (braid_log_leader) == 1) > 0
           or max by (job) (braid_log_leader) == 0

@@ -87,7 +87,8 @@ final class Dialer implements Network {
       List<InetAddress> found,
       NettyConnection connection,
       CompletableFuture<Boolean> shaken) {
-    Handshake handshake = new Handshake(address, connection, why -> report(address, why));
+    Handshake handshake =
+        new Handshake(tls.get(), address, connection, why -> report(address, why));
     Future<Channel> opened =
         open(
             address,

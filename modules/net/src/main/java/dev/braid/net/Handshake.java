@@ -21,13 +21,15 @@ import javax.net.ssl.SSLException;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The dialler watches for the close.
 final class Handshake extends ChannelInboundHandlerAdapter {
+  private final Tls tls;
   private final Address address;
   private final NettyConnection connection;
   private final Consumer<String> onFailure;
   private boolean trusted;
   private boolean failed;
 
-  Handshake(Address address, NettyConnection connection, Consumer<String> onFailure) {
+  Handshake(Tls tls, Address address, NettyConnection connection, Consumer<String> onFailure) {
+    this.tls = tls;
     this.onFailure = onFailure;
     this.address = address;
     this.connection = connection;
@@ -39,7 +41,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
       return;
     } else if (!ended.isSuccess()) {
       exceptionCaught(context, ended.cause());
-    } else if (Tls.peerName(context.channel()).filter(Identities::isNode).isPresent()) {
+    } else if (tls.peerName(context.channel()).filter(Identities::isNode).isPresent()) {
       trusted = true;
       SocketAddress to = context.channel().remoteAddress();
       Takeover.start(context.channel(), stream -> connection.attach(stream, to, this::explain));

@@ -3,7 +3,6 @@ package dev.braid.net;
 import io.netty.channel.Channel;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
-import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,14 +25,14 @@ final class TlsAcceptor implements AutoCloseable {
   private static final RecvByteBufAllocator READS = new FixedRecvByteBufAllocator(4 << 10);
 
   private final ConnectionSlots slots;
-  private final SslContext tls;
+  private final Tls tls;
   private final List<HandshakeThread> handshakers = new ArrayList<>();
   private int turn;
 
   TlsAcceptor(Tls tls, int threadCount, int strangers, ScheduledExecutorService sweeper) {
     this.slots =
         new ConnectionSlots(Math.min(strangers, NodeThreads.STRANGERS), CHANCE, DEADLINE, sweeper);
-    this.tls = tls.accepting();
+    this.tls = tls;
     for (int i = 0; i < threadCount; i++) {
       handshakers.add(new HandshakeThread("braid-handshake-" + i, slots));
     }
@@ -49,13 +48,15 @@ final class TlsAcceptor implements AutoCloseable {
     Runnable onHello = () -> letThrough(socket, through);
     turn = (turn + 1) % handshakers.size();
     HandshakeThread handshaker = handshakers.get(turn);
-    socket.pipeline().addLast(new HelloGate.Sniffer(tls, handshaker), new HelloGate(onHello));
+    socket
+        .pipeline()
+        .addLast(new HelloGate.Sniffer(tls.accepting(), handshaker), new HelloGate(onHello));
     handshaker.thread.register(socket);
     socket.closeFuture().addListener(closed -> slots.leave(socket));
   }
 
   private void letThrough(Channel socket, Consumer<Arrival> through) {
-    Optional<String> name = Tls.peerName(socket);
+    Optional<String> name = tls.peerName(socket);
     Takeover.start(
         socket,
         stream -> {

@@ -8,14 +8,18 @@ import dev.braid.client.Braid;
 import dev.braid.console.Console;
 import dev.braid.console.Node;
 import dev.braid.console.http.WebServer;
+import dev.braid.console.metrics.Metrics;
 import dev.braid.console.metrics.Vitals;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Loop;
+import dev.braid.server.security.CertificateStatus;
 import dev.braid.server.security.Security;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,12 +53,39 @@ final class HttpPort implements Node, AutoCloseable {
   private synchronized void open(Address address) {
     try {
       if (!closed) {
+        meterCertificate();
         console = WebServer.start(address, security.tls(), new Console(this));
         LOG.info("the console and metrics are at {}", settings.consoleUrl().orElseThrow());
       }
     } catch (IOException e) {
       LOG.error("no console, metrics or probes: cannot listen at {}: {}", address, e.getMessage());
     }
+  }
+
+  private void meterCertificate() {
+    gauge(
+        "remaining.seconds",
+        it -> it.remaining().toSeconds(),
+        Double.POSITIVE_INFINITY,
+        "Until the node's certificate expires, or an issuer's that it needs.");
+    gauge(
+        "renewal.due",
+        it -> it.isRenewalDue() ? 1 : 0,
+        0,
+        "1 once under 30 days and under a fifth of that certificate's life are left.");
+    gauge(
+        "refused",
+        it -> it.complaint().isPresent() ? 1 : 0,
+        0,
+        "1 if the node's files are unusable, and it runs on those that it read earlier.");
+  }
+
+  private void gauge(
+      String name, Function<CertificateStatus, Number> value, double withoutTls, String help) {
+    Gauge.builder(
+            "braid.certificate." + name, () -> security.certificate().map(value).orElse(withoutTls))
+        .description(help)
+        .register(Metrics.ofProcess());
   }
 
   @Override

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "credentials",
     description = {
       "Makes a development authority, a file of rules, and credentials for nodes and clients.",
-      "Run it again to add more; it renews nothing. Secrets are written to files, and never shown."
+      "Run it again to add more. Secrets are written to files, and never shown."
     },
     footer = {
       "",
@@ -50,6 +50,12 @@ final class CredentialsCommand implements Runnable {
       description = "A rule, such as 'ledger consume payments* group ledger'.")
   List<String> rules = new ArrayList<>();
 
+  @Option(
+      names = "--renew",
+      description =
+          "Replaces every certificate and key in the folder. Running nodes and clients take them.")
+  boolean renew;
+
   @Mixin Output output;
 
   @Override
@@ -59,6 +65,7 @@ final class CredentialsCommand implements Runnable {
     Authority authority = Authority.in(folder);
     authority.checkNew(nodes.keySet(), Stream.concat(clients.stream(), tokens.stream()).toList());
     List<Path> made = new ArrayList<>(List.of(authority.client(Authority.ADMIN)));
+    made.addAll(renew ? authority.renew() : List.of());
     nodes.forEach((id, hosts) -> made.add(authority.node(id, List.of(hosts.split(",", -1)))));
     clients.forEach(name -> made.add(authority.client(name)));
     tokens.forEach(name -> made.add(authority.token(name)));

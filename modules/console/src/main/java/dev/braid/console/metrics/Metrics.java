@@ -1,5 +1,9 @@
 package dev.braid.console.metrics;
 
+import com.sun.management.OperatingSystemMXBean;
+import dev.braid.net.Transport;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -9,6 +13,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -23,6 +28,9 @@ public final class Metrics {
   /** Their names break Prometheus's conventions. */
   private static final Set<String> LEFT_OUT = Set.of("process.cpu.time", "system.cpu.count");
 
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
   static {
     PROCESS.config().meterFilter(MeterFilter.deny(id -> LEFT_OUT.contains(id.getName())));
     Stream.of(
@@ -32,6 +40,12 @@ public final class Metrics {
             new FileDescriptorMetrics(),
             new UptimeMetrics())
         .forEach(binder -> binder.bindTo(PROCESS));
+    Gauge.builder("netty.direct.memory.bytes", Transport::directMemoryBytes)
+        .description("Netty's buffers outside the heap, which the JVM does not count.")
+        .register(PROCESS);
+    FunctionCounter.builder("process.cpu.seconds", SYSTEM, it -> it.getProcessCpuTime() / 1e9)
+        .description("The processor time that the process has used.")
+        .register(PROCESS);
   }
 
   private Metrics() {}

@@ -4,15 +4,20 @@ import static dev.braid.net.TextFile.read;
 import static java.nio.file.StandardOpenOption.APPEND;
 
 import dev.braid.broker.access.Rules;
+import dev.braid.net.Credentials;
+import dev.braid.net.Pem;
 import dev.braid.net.Tls;
 import dev.braid.protocol.model.Identities;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
+import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -149,16 +154,46 @@ public final class Authority {
     }
   }
 
+  /** Gives every certificate here a new key and a new life, in place. Returns their folders. */
+  public List<Path> renew() {
+    Certificates.Signer signer = signer();
+    try (Stream<Path> homes = Files.list(folder)) {
+      List<Path> certified =
+          homes.filter(it -> Files.exists(it.resolve(Tls.CERTIFICATE))).sorted().toList();
+      for (Path home : certified) {
+        X509Certificate old = Pem.read(home.resolve(Tls.CERTIFICATE)).certificates().getFirst();
+        certify(home, Tls.nameIn(old).orElseThrow(), Certificates.hostsIn(old), signer);
+      }
+      return certified;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private Path certify(String home, String name, List<String> hosts) {
-    return issue(
-        home,
-        Tls.KEY,
-        path -> {
-          KeyPair keys = Certificates.newKeys();
-          String signer = read(folder.resolve(AUTHORITY_KEY));
-          write(path.resolve(Tls.KEY), Certificates.pem(keys.getPrivate()));
-          write(path.resolve(Tls.CERTIFICATE), Certificates.of(name, hosts, keys, signer));
-        });
+    return issue(home, Tls.KEY, path -> certify(path, name, hosts, signer()));
+  }
+
+  private static void certify(
+      Path home, String name, List<String> hosts, Certificates.Signer signer) {
+    KeyPair keys = Certificates.newKeys();
+    String certificate = Certificates.of(name, hosts, keys, signer);
+    write(home.resolve(Tls.KEY), Certificates.pem(keys.getPrivate()));
+    write(home.resolve(Tls.CERTIFICATE), certificate);
+  }
+
+  /** While one authority replaces another, the file holds both. */
+  private Certificates.Signer signer() {
+    Pem trusted = Pem.read(folder.resolve(Tls.AUTHORITY));
+    PrivateKey key = Pem.read(folder.resolve(AUTHORITY_KEY)).key();
+    return trusted.certificates().stream()
+        .filter(it -> Tls.isInDate(it) && Credentials.isKeyOf(it, key))
+        .map(it -> new Certificates.Signer(it, key))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    trusted + " has expired, or is not the certificate of " + AUTHORITY_KEY));
   }
 
   private Path issue(String name, String secret, Consumer<Path> fill) {
@@ -183,14 +218,14 @@ public final class Authority {
     return name;
   }
 
-  /** Only the owner can read it, from its first byte. */
+  /** Only the owner can read it, from its first byte, and nobody sees a part of it. */
   private static void write(Path file, String text) {
     try {
       Files.createDirectories(file.getParent());
-      Files.deleteIfExists(file);
-      Files.createFile(
-          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-      Files.writeString(file, text);
+      var secret =
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+      Path draft = Files.createTempFile(file.getParent(), ".", ".new", secret);
+      Files.move(Files.writeString(draft, text), file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.access.Action;
 import dev.braid.broker.access.Rules;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.NodeInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,9 +27,10 @@ class RulesFileTest {
     Files.writeString(file, " # Z\u00fcrich", ISO_8859_1, APPEND);
     authority.addRule("allow ops observe *");
     Optional<Path> own = Optional.of(authority.node(1, List.of("localhost")));
+    var self = new NodeInfo(1, new Address("localhost", 7400), "a", "m");
 
     try (var security =
-        new Security(new SecuritySettings(own, Optional.of(file), false, Optional.empty()), 1)) {
+        new Security(new SecuritySettings(own, Optional.of(file), false, Optional.empty()), self)) {
       Rules rules = security.rules().orElseThrow();
       assertThat(rules.allows("shop", Action.PRODUCE, "payments")).isTrue();
       assertThat(rules.allows("ops", Action.OBSERVE, "payments")).isTrue();
