@@ -168,6 +168,23 @@ class ReliefTest {
     assertThat(shop.marks("seal.move")).as("of 6,000 a second each").isEqualTo(6);
   }
 
+  /** Until it ends, its lane's heaviest key is held back, and its log sheds nothing else. */
+  @Test
+  void aMoveThatIsDeclinedEndsAtOnce() {
+    shop = Shop.byHand(3, 3);
+    LaneInfo busy = shop.startingLaneOf("hot");
+    LaneInfo other =
+        shop.startingLanes.stream().filter(it -> it.log() != busy.log()).findFirst().orElseThrow();
+    shop.merchant("hot").ofOrdersAtOnce(100_000).at(40_000);
+    shop.run(0.3);
+    shop.admin.start(new Operation.MoveLane(other.id(), busy.log()), _ -> {});
+    shop.run(0.05);
+
+    assertThat(shop.marks("seal.move_declined")).isPositive();
+    assertThat(shop.marks("seal.reservation_late")).as("attempts that have ended").isPositive();
+    assertThat(shop.marks("seal.move")).isZero();
+  }
+
   @Test
   void nothingMovesWhenEveryBrokerIsAsFull() {
     start(new Shop(8, 8 * 5), 200);
