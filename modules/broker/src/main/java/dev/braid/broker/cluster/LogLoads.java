@@ -33,7 +33,15 @@ public record LogLoads(
             .toList(),
         all.size(),
         Math.round(median(all, Load::messagesPerSecond)),
-        (int) median(all, Load::delayMillis));
+        (int) median(all, it -> recentMillis(it.delayMillis(), it.latestMillis())));
+  }
+
+  /**
+   * The delay against which other logs judge theirs. A peak that has passed does not count, or a
+   * log that is still behind when the rest have caught up would take its delay for the usual.
+   */
+  public static int recentMillis(int peakMillis, int latestMillis) {
+    return Math.min(peakMillis, 2 * latestMillis);
   }
 
   private static double median(List<Load> all, ToDoubleFunction<Load> figure) {
@@ -43,7 +51,7 @@ public record LogLoads(
   /** The logs that could best take lanes. */
   public List<Load> quietest() {
     return ranked.stream()
-        .map(it -> new Load(it.log, it.messagesPerSecond, it.delayMillis))
+        .map(it -> new Load(it.log, it.messagesPerSecond, it.delayMillis, it.delayMillis))
         .toList();
   }
 

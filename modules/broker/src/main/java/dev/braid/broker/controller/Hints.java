@@ -28,7 +28,7 @@ final class Hints {
 
   /** In whole messages, since a load that is dying away never quite stops changing. */
   void hear(Load load) {
-    Load rounded = new Load(load.log(), Math.rint(load.messagesPerSecond()), load.delayMillis());
+    Load rounded = new Load(load.log(), Math.rint(load.messagesPerSecond()), load.delayMillis(), load.latestMillis());
     loadsChanged |= !rounded.equals(loads.put(load.log(), rounded));
   }
 
@@ -47,7 +47,7 @@ final class Hints {
   private List<Load> ofAvailableLogs() {
     return metadata.logsOfLanes().stream()
         .filter(log -> metadata.node(log.leader()).filter(NodeStatus::isAvailable).isPresent())
-        .map(log -> loads.getOrDefault(log.id(), new Load(log.id(), 0, 0)))
+        .map(log -> loads.getOrDefault(log.id(), new Load(log.id(), 0, 0, 0)))
         .toList();
   }
 
