@@ -18,7 +18,7 @@ A send of 128 KiB or more is not hedged for 400 ms, by when its relay has said t
 
 ## Cost
 
-If a relay fails under such a send, that send and those behind it in its lane wait 0.4 s, not 25 ms. That is over promise 6's 50 ms. A smaller send may still be copied on a slow link: that is [an open bug](smaller-send-is-hedged.md).
+If a relay fails under such a send, that send and those behind it in its lane wait 0.4 s, not 25 ms. That is over promise 6's 50 ms. Smaller sends have [a page of their own](smaller-send-is-hedged.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # smaller-send-is-hedged
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a reviewer, as the part that the fix of [large-send-is-hedged](large-send-is-hedged.md) left
 
@@ -11,16 +11,16 @@ One of 20 KB crossed once, and so did both at 100 Mbit/s.
 
 ## Cause
 
-A producer's question to its relay queues behind the message. So after about 20 ms the relay seems silent, and a copy goes by another. Only sends of 128 KiB or more are given time to cross.
+A producer's question to its relay queues behind the message. So after about 20 ms the relay seemed silent, and a copy went by another. Only sends of 128 KiB or more were given time to cross.
 
 ## Fix
 
-None. In its first 50 ms the producer hears the same from a slow link as from a relay that has stopped: nothing. Promise 6 needs the copy by then in one case, and D15 forbids it in the other.
-A lower limit than 128 KiB only moves the harm: a failed relay would then cost ordinary messages 0.4 s. Telling the two apart needs the link's speed, which a producer does not measure.
+A smaller send gets time in proportion: 3 ms for each KB. Each answer also gives a lower bound on the link's speed, as the send's size over its round trip, and a send gets no more time than that speed needs.
+So a producer that often sends 100 KB over a quick link still doubts a relay after 12 ms.
 
 ## Cost
 
-None yet.
+If a relay fails under a producer's first message of 100 KB, that message waits 0.3 s. If a link becomes far slower than it was for such messages, they may be copied again.
 
 ## Test
 

@@ -103,9 +103,17 @@ final class Hedges {
     }
   }
 
-  /** A question would queue behind it, and it is too soon for word that it is being received. */
-  private static boolean mayBeCrossing(Send send, long silenceNanos) {
-    return send.record.length >= LARGE_BYTES && silenceNanos < 2 * Connection.RECEIVING_NANOS;
+  /**
+   * A question would queue behind it, and it is too soon for word that it is being received. A
+   * smaller send has time in proportion, unless one like it has crossed sooner.
+   */
+  private boolean mayBeCrossing(Send send, long silenceNanos) {
+    int bytes = send.record.length;
+    long longest = 2 * Connection.RECEIVING_NANOS;
+    return silenceNanos
+        < (bytes >= LARGE_BYTES
+            ? longest
+            : Math.min(longest * bytes / LARGE_BYTES, trips.crossingNanos(bytes)));
   }
 
   /**

@@ -48,6 +48,7 @@ final class RoundTrips {
 
   private long typical = 8 * Clock.MILLISECOND;
   private long lateTrips;
+  private long leastNanosPerKilobyte = Clock.SECOND;
   private long lateSince;
   private long standingNanos;
 
@@ -69,6 +70,15 @@ final class RoundTrips {
     lateSince = lateTrips == 0 ? now : lateSince;
     lateTrips = isPrompt(nanos) ? 0 : lateTrips + 1;
     standingNanos = lateTrips >= STANDING_TRIPS && now - lateSince >= STANDING_NANOS ? nanos : 0;
+  }
+
+  void onCarried(int bytes, long tripNanos) {
+    leastNanosPerKilobyte = Math.min(leastNanosPerKilobyte, tripNanos * 1_000 / bytes);
+  }
+
+  /** How long so many bytes take, at the highest speed that the way has been seen to have. */
+  long crossingNanos(int bytes) {
+    return bytes * leastNanosPerKilobyte / 1_000;
   }
 
   boolean isPrompt(long tripNanos) {
