@@ -3,12 +3,15 @@ package dev.braid.client.core.producer;
 import dev.braid.protocol.port.Clock;
 
 /**
- * Compares the round trips through one relay with those that a producer's other relays gave at the
- * same moments. A slow relay delays all the nodes behind it, so only its quickest trip counts: one
- * slow leader does not move that, and a slow producer or cluster moves both sides.
+ * Compares each round trip through one relay with the last that another of the producer's relays
+ * gave. It is a CUSUM of which was the slower, so it finds a relay that only stalls now and then,
+ * as well as one that is always slow. A slow producer or cluster moves both sides.
  */
 final class RelayTrips {
-  private static final int SAMPLES = 16;
+  /** A relay may lose this share of the comparisons more than it wins. */
+  private static final double ALLOWANCE = 1.0 / 8;
+
+  private static final int MOST_LOSSES = 5;
 
   /** With fewer nodes behind it, a slow leader would pass for a slow relay. */
   private static final int LEAST_NODES = 3;
@@ -17,10 +20,12 @@ final class RelayTrips {
   private static final long FIRST_PAUSE_NANOS = 2 * Clock.SECOND;
   private static final int MAX_DOUBLINGS = 6;
 
-  private final long[] others = new long[SAMPLES];
-  private int samples;
+  private double losses;
+
+  /** The nodes on the way to which it has lost, as bits; and the last of them. */
   private long nodes;
-  private long quickest = Long.MAX_VALUE;
+
+  private int lastIndex = -1;
 
   /** If a whole district is far away, no relay in it is better, so it is tried ever more rarely. */
   private int replacements;
@@ -29,14 +34,17 @@ final class RelayTrips {
 
   /** Takes the node's index in its district. Returns whether the relay should be replaced. */
   boolean onTrip(int index, long nanos, long otherNanos, long now) {
-    others[samples++] = otherNanos;
-    nodes |= 1L << index;
-    quickest = Math.min(quickest, nanos);
-    if (samples < SAMPLES) {
-      return false;
+    if (isSlower(nanos, otherNanos) && index != lastIndex) {
+      losses++;
+      nodes |= 1L << index;
+      lastIndex = index;
     }
-    boolean slow = isSlow();
-    restart();
+    losses -= ALLOWANCE + (isSlower(otherNanos, nanos) ? 1 : 0);
+    boolean slow = losses >= MOST_LOSSES && Long.bitCount(nodes) >= LEAST_NODES;
+    if (slow || losses <= 0) {
+      restart();
+    }
+    losses = Math.min(losses, MOST_LOSSES);
     if (!slow || now < pausedUntil) {
       return false;
     }
@@ -44,18 +52,12 @@ final class RelayTrips {
     return true;
   }
 
-  /** A quarter is enough, since some of the other relays may be slow too. */
-  private boolean isSlow() {
-    int quicker = 0;
-    for (long other : others) {
-      quicker += quickest - other > Math.max(MARGIN_NANOS, other / 2) ? 1 : 0;
-    }
-    return Long.bitCount(nodes) >= LEAST_NODES && quicker >= SAMPLES / 4;
+  private static boolean isSlower(long one, long other) {
+    return one - other > Math.max(MARGIN_NANOS, other / 2);
   }
 
   void restart() {
-    samples = 0;
+    losses = 0;
     nodes = 0;
-    quickest = Long.MAX_VALUE;
   }
 }

@@ -1,4 +1,5 @@
 package dev.braid.client.core.producer;
+import java.util.Random;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +13,12 @@ class RelayTripsTest {
   void oneSlowLeaderIsNotBlamedOnItsRelay() {
     assertThat(replacements(5, node -> node == 0 ? 500 : 10, 10)).isZero();
     assertThat(replacements(1, node -> 500, 10)).isZero();
+  }
+
+  @Test
+  void oneThatStallsNowAndThenIsReplaced() {
+    Random random = new Random(1);
+    assertThat(replacements(9, node -> random.nextInt(3) == 0 ? 40 : 10, 10)).isPositive();
   }
 
   @Test
