@@ -1070,3 +1070,10 @@ None of the five excuses gained a planted violation. The reading of `Fence.withh
 ## A hello from a later release
 
 `BadInputIT` expected `UNSUPPORTED_VERSION` for a hello of version 99. A later client is now welcomed at the cluster's version, so that test sends version 5, and expects the same goodbye.
+
+## A simulated CPU reads clients after peers
+
+`Machine.limitCpu` had one queue for all events. It now reads clients' frames for half a millisecond in each turn, as a real node does. That changes the machines of `SealedBacklogTest`, `SlowLeaderTest`, `SplitNewsTest` and the scorecard's loads that are short of CPU.
+No limit, load or seed changed. Three cases of `SealedBacklogTest` lost their marks, and must now pass ([the bug](bugs/overload-deposes-a-leader.md)). Nobody else has checked this yet.
+
+`MachineNumberTest` now gives the address that a node sees, where it gave the node's own. It asks for the same choices, and for two more.

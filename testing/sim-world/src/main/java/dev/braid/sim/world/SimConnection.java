@@ -35,6 +35,10 @@ final class SimConnection implements Connection {
   private long unreadBytes;
   private long sentAt;
   private boolean accepted;
+  private boolean expedited;
+
+  /** Its events that wait among the clients'. Later ones must follow them. */
+  private int queued;
   private boolean pumping;
   private boolean swallowing;
   private boolean deaf;
@@ -140,6 +144,7 @@ final class SimConnection implements Connection {
 
   @Override
   public void expedite() {
+ expedited = true;
     frameLimit = Limits.FRAME_BYTES;
   }
 
@@ -191,15 +196,22 @@ final class SimConnection implements Connection {
   private void arrive(byte[] frame) {
     remote.onHeard(owner.machine());
     if (frame == null) {
-      peer.owner.deliver(peer::shut);
+      peer.deliver(null, peer::shut);
     } else if (!peer.closed) {
-      if (remote.nanosPerEvent() > 0) {
-        var arrival = new SimNetwork.Frame(owner.machine(), remote, number, frame);
-        peer.owner.spend(network.eventsIn(arrival) - 1);
-      }
-      peer.owner.deliver(() -> peer.read(frame));
+      peer.deliver(frame, () -> peer.read(frame));
     } else if (peer.inFlight.isEmpty()) {
       peer.launch(0, null); // A machine answers a frame for a connection that it has forgotten.
+    }
+  }
+
+  /** The frame is null at the end of the stream. */
+  private void deliver(byte[] frame, Runnable event) {
+    if (queued > 0 || (accepted && !expedited && owner.queuesClients())) {
+ queued++;
+      var arrival = new SimNetwork.Frame(remote, owner.machine(), number, frame);
+      owner.deliverFromClient(frame == null ? 1 : network.eventsIn(arrival), () -> { queued--; event.run(); });
+    } else {
+      owner.deliver(event);
     }
   }
 

@@ -17,6 +17,11 @@ final class SimProcess implements Loop, Network {
   private static final long WAKE_UP_NANOS = 20_000;
   private static final int DRIFT_PPM = 200;
 
+  /** As in a real node's loop. */
+  private static final long CLIENTS_TURN_NANOS = 500_000;
+
+  private record ClientFrame(int events, Runnable read) {}
+
   private final World world;
   private final Machine machine;
   private final Dice dice;
@@ -26,6 +31,8 @@ final class SimProcess implements Loop, Network {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> missedEvents = new ArrayDeque<>();
   private final Queue<Runnable> missedTimers = new ArrayDeque<>();
+  private final Queue<ClientFrame> unread = new ArrayDeque<>();
+  private boolean isReadingClients;
   private final Set<SimConnection> connections = new LinkedHashSet<>();
   private Connection.Listener acceptor;
   private boolean alive = true;
@@ -101,6 +108,34 @@ final class SimProcess implements Loop, Network {
     runOrQueue(event, missedEvents);
   }
 
+  /**
+   * The same, for a client's frame on a machine of limited CPU. Clients are read for part of each
+   * turn, so their backlog waits in their sockets, and not ahead of peers and timers.
+   */
+  void deliverFromClient(int events, Runnable read) {
+    unread.add(new ClientFrame(events, read));
+    if (!isReadingClients) {
+      readClients();
+    }
+  }
+
+  boolean queuesClients() {
+    return isReadingClients || machine.nanosPerEvent() > 0;
+  }
+
+  private void readClients() {
+    isReadingClients = alive && !unread.isEmpty();
+    long until = Math.max(busyUntil, world.now()) + CLIENTS_TURN_NANOS;
+    while (!unread.isEmpty() && busyUntil < until) {
+      ClientFrame frame = unread.remove();
+      spend(frame.events - 1);
+      deliver(frame.read);
+    }
+    if (isReadingClients) {
+      world.after(busyUntil - world.now(), this::readClients);
+    }
+  }
+
   /** On a machine of limited CPU, an event waits for those before it, and then takes its time. */
   private void runOrQueue(Runnable task, Queue<Runnable> missed) {
     if (machine.nanosPerEvent() == 0 && busyUntil <= world.now()) {
@@ -111,7 +146,7 @@ final class SimProcess implements Loop, Network {
     }
   }
 
-  void spend(int events) {
+  private void spend(int events) {
     busyUntil = Math.max(busyUntil, world.now()) + events * machine.nanosPerEvent();
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
+
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -42,7 +42,7 @@ class SealedBacklogTest {
 
   @ParameterizedTest(name = "the lane is sealed: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "overload-deposes-a-leader", sometimes = true)
+  
   void aBacklogCausesNoElection(boolean move) {
     assertNoFlood(2 * EVENTS_PER_SECOND, move);
     assertThat(elections).isZero();
@@ -56,7 +56,7 @@ class SealedBacklogTest {
   }
 
   @Test
-  @KnownBug("overload-deposes-a-leader")
+  
   void aLoadOfFourTimesWhatALeaderCanTakeCausesNoElection() {
     for (int seed = 1; seed <= 3; seed++) {
       assertNoFlood(seed, 4 * EVENTS_PER_SECOND, true);
