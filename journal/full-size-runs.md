@@ -42,3 +42,32 @@ Three of the sale's twenty children were on machines that could not carry 11,000
 ### The typical second
 A leader took 18 ms to save a send, on average. Collections were short: a median of 5 ms on brokers, and 7 in clients, where one in ten took over 25.
 Questions about late sends (`Reach`) and their answers were 0.05 frames a message.
+
+## Before the second run
+
+### Two more causes in the cold start
+A second reading of the first run's logs found these. Neither fix has run at full size, and `sim crowd cold-start` did not reproduce the long write, even with a slow broker.
+
+- **A move that was declined got no answer.** In the first 16 s, 70 moves began and 12 were sealed. A log that is behind waited 2 s for the answer. Meanwhile it shed nothing else, and held back the heaviest key of each such lane.
+  In a simulated overload, that cut a log from 11,000 messages a second to 2,400 for those 2 s. A decline is now sent.
+- **The usual delay was the median of each log's highest in 5 s.** After a cold start that is over 127 ms, and delays are clamped to 255, so no log could be twice the usual for 5 s more.
+  The logs agree: nothing shed or gave way from second 4 to second 9, and log 217 then shed. A log now counts with at most twice its latest delay.
+
+The backlog itself began in the load machines. The one that we looked at had about 0.2 of its 4 cores idle in the first two seconds, while it compiled.
+
+### Is a slow relay ever left?
+Mostly, by the copies that overtake it. In `sim crowd stalling-broker` (seed 1), a broker loses a quarter of its time in stalls of 20 ms. A sound one relays about 275 requests a second, and this one:
+
+| a producer judges a relay by | after 4 s | 10 | 20 | 30 | 40 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| its quickest trip in 16 | 109 | 55 | 40 | 23, after 29 s | 19 |
+| **a CUSUM of trips that are slower than another relay's** | 109 | 59 | 18 | 7 | 4 |
+
+The second is the simpler rule, and empties the relay. **It does not shorten the p99:** the closing figures were 73 and 74 ms. That broker keeps its log, since its median delay is usual, and its own keys make the tail.
+
+### The typical second
+Braid's p99 was 2.7 times its median, and the skeleton's 2.4 times. So most of the gap is in the median, of 38 ms against 25.
+By the leaders' own histogram, 14% of saves took over 25 ms, and 1.9% over 50. A log has one entry in flight, so a send waits for a commit and a half, and meets any stall in either. Nothing has been changed for that.
+
+### The hard cases together
+`workloads/tallyway-hard-cases.yaml` is ready. Its like, `sim crowd hard-cases`, recovered on seed 1 with a longest write of 3.5 s.

@@ -38,6 +38,10 @@ public record Tuning(
     return 3 * logsPerNode;
   }
 
+  public Tuning withLaneMessagesPerSecond(long rate) {
+    return new Tuning(logsPerNode, commitPaceNanos, rate, laneBytesPerSecond, mergeQuietMillis, producerWindowMillis, replaceAfterMillis, diskReserveBytes);
+  }
+
   /**
    * With at least the reserve that a full disk needs in order to rewrite a segment of this size.
    */

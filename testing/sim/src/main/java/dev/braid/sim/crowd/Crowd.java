@@ -59,7 +59,8 @@ final class Crowd {
     this.options = options;
     world = new World(seed);
     dice = new Dice(seed); // So that every version of the code meets the same machines.
-    cluster = SimCluster.launch(world, CrowdOptions.BROKERS, CrowdOptions.ZONES, Tuning.DEFAULT);
+    Tuning tuning = Tuning.DEFAULT.withLaneMessagesPerSecond(options.laneRate);
+ cluster = SimCluster.launch(world, CrowdOptions.BROKERS, CrowdOptions.ZONES, tuning);
     cluster.await("it has formed", () -> cluster.nodes().stream().allMatch(SimNode::isReady));
     victim = cluster.nodes().get(CrowdOptions.VICTIM - 1).machine();
     budgets = new PacketBudgets(world, (long) (options.latencyMillis * MILLISECOND));
@@ -95,6 +96,7 @@ final class Crowd {
     began = world.now();
     world.watch(this::onLine);
     world.after(options.faultSecond * SECOND, this::strike);
+ world.after((options.faultSecond + options.killAfter) * SECOND, this::cutPower);
     offer();
     addOtherTraffic();
     double hopeless =
@@ -117,7 +119,7 @@ final class Crowd {
     for (int i = 0; i < sends; i++) {
       double share = dice.nextDouble() * keyShares[keyShares.length - 1];
       String key = "m" + ~Arrays.binarySearch(keyShares, share);
-      clients.send(dice.chance(sale / rate) ? CrowdClients.SALE : key, dice);
+      clients.send(dice.chance(sale / rate) ? CrowdClients.SALE + dice.nextInt(options.sales) : key, second < options.wakeSecond ? 1 - options.sleepers : 1, dice);
     }
     world.after((long) (sends * SECOND / rate), this::offer);
   }
@@ -142,6 +144,13 @@ final class Crowd {
     if (options.loss > 0) {
       world.network().impair(victim, 0, options.loss);
     }
+    if (options.stolen > 0) {
+      brokerPorts.get(CrowdOptions.VICTIM - 1).stolen = options.stolen;
+      brokerPorts.get(CrowdOptions.VICTIM - 1).meanStallNanos = 20 * MILLISECOND;
+    }
+  }
+
+  private void cutPower() {
     for (int i = 0; i < options.kill; i++) {
       int index = (CrowdOptions.VICTIM - 1 + CrowdOptions.ZONES * i) % CrowdOptions.BROKERS;
       cluster.nodes().get(index).machine().losePower();

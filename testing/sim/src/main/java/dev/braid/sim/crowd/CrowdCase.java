@@ -8,8 +8,12 @@ enum CrowdCase {
   COLD_START("--cold=0.5 --seconds=8"),
   LOSSY_BROKER("--loss=0.3 --fault-at=0 --seconds=8"),
   SLOW_BROKER("--slow=0.12 --fault-at=0 --seconds=8"),
+  STALLING_BROKER("--stolen=0.25 --fault-at=0 --seconds=40 --size=0.2"),
   LOST_ZONE("--kill=10 --districts=4 --seconds=9"),
   DOUBLE_LOAD("--surge=2 --seconds=16"),
+  HARD_CASES(
+      "--sales=3 --sale-rate=15000 --lane-rate=6000 --sleepers=0.6 --wake-at=6 --kill=10"
+          + " --kill-after=6 --districts=4 --seconds=17"),
   UNEQUAL_MACHINES("--latency-ms=0.5 --sync-ms=2 --wander-ms=2.5 --seconds=12"),
   CALM("--seconds=6");
 

@@ -41,7 +41,7 @@ import java.util.Queue;
  * so connections that it has on 300, and the same rate on each connection, log and lane.
  */
 final class CrowdClients {
-  /** The key whose latencies are left out. */
+  /** The keys that begin so have their latencies left out. */
   static final String SALE = "sale";
 
   private static final String TOPIC = "payments";
@@ -115,13 +115,16 @@ final class CrowdClients {
     host.loop().execute(() -> ledger.core.start(60 * SECOND, () -> ready++));
   }
 
-  /** From any producer, for any order. */
-  void send(String key, Dice dice) {
-    int core = dice.nextInt(cores.size());
+  /** From any producer that is awake, for any order. */
+ void send(String key, double awakeShare, Dice dice) {
+ int core;
+ do {
+ core = dice.nextInt(cores.size());
+ } while (core % 100 >= 100 * awakeShare);
     byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(world.now()).array();
     Message message = Message.of(key, Integer.toString(dice.nextInt(1 << 20), 32), value);
     var payment =
-        new Payment(Records.encode(new MessageId(core + 1, sent++), message), key.equals(SALE));
+        new Payment(Records.encode(new MessageId(core + 1, sent++), message), key.startsWith(SALE));
     payments.add(payment);
     cores.get(core).send(payment);
   }
@@ -191,7 +194,7 @@ final class CrowdClients {
       if (woken) {
         for (Delivery delivery : call.deliveries()) {
           handled++;
-          if (!delivery.message().key().equals(SALE)) {
+          if (!delivery.message().key().startsWith(SALE)) {
             deliveries.add(world.now() - ByteBuffer.wrap(delivery.message().value()).getLong());
           }
         }

@@ -1,4 +1,5 @@
 package dev.braid.sim.crowd;
+import dev.braid.broker.Tuning;
 
 import picocli.CommandLine.Option;
 
@@ -57,7 +58,7 @@ final class CrowdOptions {
   @Option(names = "--cold-seconds", description = "How long it takes to get all of it.")
   double coldSeconds = 3;
 
-  @Option(names = "--fault-at", description = "The second at which the next five begin.")
+  @Option(names = "--fault-at", description = "The second at which the next six begin.")
   int faultSecond = 2;
 
   @Option(names = "--loss", description = "The share of its packets that node 17 loses.")
@@ -65,6 +66,9 @@ final class CrowdOptions {
 
   @Option(names = "--slow", description = "The share of its budget that node 17 keeps.")
   double slow = 1;
+
+  @Option(names = "--stolen", description = "The share of its time that node 17 loses, in stalls of 20 ms.")
+  double stolen;
 
   @Option(names = "--kill", description = "How many nodes of node 17's zone lose power.")
   int kill;
@@ -74,6 +78,21 @@ final class CrowdOptions {
 
   @Option(names = "--sale-rate", description = "One more key rises to this rate, over 3 s.")
   double saleRate;
+
+  @Option(names = "--sales", description = "How many keys share that rate.")
+  int sales = 1;
+
+  @Option(names = "--kill-after", description = "How many seconds after the rest the nodes lose power.")
+  int killAfter;
+
+  @Option(names = "--sleepers", description = "The share of the producers that send nothing at first.")
+  double sleepers;
+
+  @Option(names = "--wake-at", description = "The second at which they begin, with their old maps.")
+  int wakeSecond;
+
+  @Option(names = "--lane-rate", description = "The most messages a second that a lane may take.")
+  long laneRate = Tuning.DEFAULT.laneMessagesPerSecond();
 
   @Option(names = "--surge-seconds", description = "How long a surge lasts.")
   int surgeSeconds = 10;
@@ -95,7 +114,7 @@ final class CrowdOptions {
   }
 
   boolean hasSickBroker() {
-    return loss > 0 || slow < 1;
+    return loss > 0 || slow < 1 || stolen > 0;
   }
 
   boolean areValid() {
@@ -103,7 +122,8 @@ final class CrowdOptions {
         && size >= 0.01
         && Math.min(lanes, Math.min(districts, topRank)) > 0
         && Math.min(Math.min(brokerPackets, loadPackets), Math.min(cold, slow)) > 0
-        && loss < 1
+        && Math.min(sales, laneRate) > 0
+ && Math.max(loss, Math.max(stolen, sleepers)) < 1 && Math.min(sleepers, killAfter) >= 0
         && surge >= 1;
   }
 }

@@ -18,7 +18,7 @@ import java.util.List;
  */
 final class PacketBudgets implements SimNetwork.Tap {
   private static final long DELAYED_ACK_NANOS = 40 * MILLISECOND;
-  private static final long MEAN_STALL_NANOS = 4 * MILLISECOND;
+  
   private static final int WHEEL_MILLIS = 1 << 16;
 
   /** A connection sends no more packets in a round trip. Further frames share them. */
@@ -28,7 +28,8 @@ final class PacketBudgets implements SimNetwork.Tap {
   static final class Port {
     double packetsPerSecond;
     double stolen;
-    long extraNanos;
+    long meanStallNanos = 4 * MILLISECOND;
+ long extraNanos;
     long in;
     long out;
     private long inFreeAt;
@@ -181,8 +182,8 @@ final class PacketBudgets implements SimNetwork.Tap {
       }
     }
     for (Port port : all) {
-      if (dice.chance(port.stolen * MILLISECOND / MEAN_STALL_NANOS)) {
-        long stall = (long) (-MEAN_STALL_NANOS * StrictMath.log(1 - dice.nextDouble()));
+      if (dice.chance(port.stolen * MILLISECOND / port.meanStallNanos)) {
+        long stall = (long) (-port.meanStallNanos * StrictMath.log(1 - dice.nextDouble()));
         port.inFreeAt = Math.max(port.inFreeAt, now) + stall;
         port.outFreeAt = Math.max(port.outFreeAt, now) + stall;
       }
