@@ -1,6 +1,6 @@
 # one-address-one-relay
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: the author of the shared relays, in `sim crowd`
 
@@ -10,17 +10,17 @@ Every producer was given one machine number, and the load began at its full rate
 
 ## Cause
 
-A machine's producers [share relays](../relays.md), which they choose by their own address if it is in the nodes' /16. Containers behind NATs may all have one such address, as 10.0.2.100 is beside nodes in 10.0.0.0/16.
+A machine's producers [share relays](../relays.md), which they chose by their own address if it was in the nodes' /16. Containers behind NATs may all have one such address, as 10.0.2.100 is beside nodes in 10.0.0.0/16.
+`Crowding` asks the excess producers to leave, but at full load its requests wait in the same queues.
 
 ## Fix
 
-`Crowding` asks the excess producers to leave, but at full load its requests wait in the same queues.
-A node could say in its welcome which address it sees, and producers would then choose by that. That was not built.
+A node's `Welcome` gives the address and port that it sees. A producer chooses by its own address only if both are the same, and otherwise by a number that is random for each process. The guess from the prefix is gone.
 
 ## Cost
 
-None yet.
+A welcome is 7 bytes longer. Behind a NAT, only the producers of one process share relays.
 
 ## Test
 
-`MachineNumberTest.norIsItUsedIfTheNatHasTheNodesPrefix` shows the choice, and not the overload.
+`MachineNumberTest` shows the choice, and not the overload.

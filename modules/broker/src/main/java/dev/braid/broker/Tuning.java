@@ -39,7 +39,15 @@ public record Tuning(
   }
 
   public Tuning withLaneMessagesPerSecond(long rate) {
-    return new Tuning(logsPerNode, commitPaceNanos, rate, laneBytesPerSecond, mergeQuietMillis, producerWindowMillis, replaceAfterMillis, diskReserveBytes);
+    return new Tuning(
+        logsPerNode,
+        commitPaceNanos,
+        rate,
+        laneBytesPerSecond,
+        mergeQuietMillis,
+        producerWindowMillis,
+        replaceAfterMillis,
+        diskReserveBytes);
   }
 
   /**

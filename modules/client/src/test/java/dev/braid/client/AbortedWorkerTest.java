@@ -155,7 +155,7 @@ class AbortedWorkerTest {
     wire.answer(
         new Reply.Answer(
             1, new Result.TopicMap(1, 1, List.of(new Result.Joinable("ledger", 1, true)), routes)));
-    wire.answer(new Reply.Welcome(Limits.PROTOCOL_VERSION, 1, 1, 0));
+    wire.answer(new Reply.Welcome(Limits.PROTOCOL_VERSION, 1, 1, 0, 0));
     wire.answer(new Reply.Assign(GRANT, 1, 1, Range.ALL, 0, 0, 0, List.of()));
     wire.answer(new Reply.Lease(loop.nanos(), List.of(GRANT), List.of(0)));
     for (long offset = 0; offset < 3; offset++) {

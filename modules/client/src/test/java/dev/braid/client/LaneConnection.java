@@ -59,7 +59,7 @@ final class LaneConnection implements Connection {
             List.of(new Routes.ToLog(1, 1, 1, List.of(1))),
             List.of(new Routes.ToNode(1, FakeProducers.SEED)));
     answer(new Reply.Answer(1, new Result.TopicMap(1, 1, List.of(), routes)));
-    answer(new Reply.Welcome(Limits.PROTOCOL_VERSION, 1, 1, 0));
+    answer(new Reply.Welcome(Limits.PROTOCOL_VERSION, 1, 1, 0, 0));
     return producer;
   }
 

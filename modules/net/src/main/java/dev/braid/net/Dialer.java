@@ -114,7 +114,7 @@ final class Dialer implements Network {
         done -> {
           if (done.isSuccess()) {
             Channel socket = opened.getNow();
-            machineNumber = MachineNumber.of(socket.localAddress(), socket.remoteAddress());
+            connection.dialledFrom = socket.localAddress();
             socket.closeFuture().addListener(closed -> loop.later(connection::onClosed));
             use.accept(socket);
           } else if (!done.isCancelled()) {
@@ -126,6 +126,11 @@ final class Dialer implements Network {
   @Override
   public OptionalInt machineNumber() {
     return machineNumber;
+  }
+
+  @Override
+  public void onSeenAs(Connection dialled, long end) {
+    machineNumber = MachineNumber.of(((NettyConnection) dialled).dialledFrom, end);
   }
 
   private static void fail(Address address, NettyConnection connection, Throwable cause) {

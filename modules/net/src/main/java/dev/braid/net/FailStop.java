@@ -114,6 +114,11 @@ public final class FailStop implements Loop, Network {
   }
 
   @Override
+  public void onSeenAs(Connection dialled, long end) {
+    shared.network().onSeenAs(dialled, end);
+  }
+
+  @Override
   public long nanos() {
     return shared.loop().nanos();
   }

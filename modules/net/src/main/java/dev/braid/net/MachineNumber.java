@@ -3,7 +3,6 @@ package dev.braid.net;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.Arrays;
 import java.util.OptionalInt;
 
 /** Tells this machine from the others that dial the same nodes. */
@@ -13,17 +12,22 @@ final class MachineNumber {
   private MachineNumber() {}
 
   /**
-   * The end of its IP address, if the first half is the same as the node's. Otherwise it may be
-   * behind a NAT, where a thousand containers have one address, and the number is random.
+   * The end of its IP address, if a node sees that same address and port. Otherwise it is behind a
+   * NAT or a proxy, where a thousand containers may have one address, and the number is random.
    */
-  static OptionalInt of(SocketAddress local, SocketAddress remote) {
-    if (!(local instanceof InetSocketAddress from && remote instanceof InetSocketAddress to)
-        || from.getAddress().isLoopbackAddress()) {
+  static OptionalInt of(SocketAddress local, long seenAs) {
+    if (!(local instanceof InetSocketAddress from) || from.getAddress().isLoopbackAddress()) {
       return OptionalInt.empty();
     }
-    byte[] own = from.getAddress().getAddress();
-    byte[] other = to.getAddress().getAddress();
-    boolean near = Arrays.equals(own, 0, own.length / 2, other, 0, other.length / 2);
-    return OptionalInt.of(near ? new BigInteger(own).intValue() : OF_THIS_PROCESS);
+    return OptionalInt.of(endOf(local) == seenAs ? (int) seenAs : OF_THIS_PROCESS);
+  }
+
+  /** See {@link dev.braid.protocol.port.Connection#remoteEnd}. */
+  static long endOf(SocketAddress address) {
+    if (!(address instanceof InetSocketAddress end) || end.isUnresolved()) {
+      return 0;
+    }
+    int lastBits = new BigInteger(end.getAddress().getAddress()).intValue();
+    return (long) end.getPort() << Integer.SIZE | Integer.toUnsignedLong(lastBits);
   }
 }

@@ -28,7 +28,12 @@ final class Hints {
 
   /** In whole messages, since a load that is dying away never quite stops changing. */
   void hear(Load load) {
-    Load rounded = new Load(load.log(), Math.rint(load.messagesPerSecond()), load.delayMillis(), load.latestMillis());
+    Load rounded =
+        new Load(
+            load.log(),
+            Math.rint(load.messagesPerSecond()),
+            load.delayMillis(),
+            load.latestMillis());
     loadsChanged |= !rounded.equals(loads.put(load.log(), rounded));
   }
 

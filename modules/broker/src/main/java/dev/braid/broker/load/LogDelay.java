@@ -138,6 +138,10 @@ public final class LogDelay {
     return peakMillis;
   }
 
+  public int millis() {
+    return millis;
+  }
+
   public boolean isBehind() {
     return millis > BEHIND_MILLIS;
   }

@@ -91,7 +91,8 @@ public final class Tunnel implements Connection.Listener {
     welcomed = true;
     int version = format + Format.VERSION_OFFSET;
     client.send(
-        Reply.CODEC.encode(new Reply.Welcome(version, it.node(), it.clusterId(), it.wallMillis())));
+        Reply.CODEC.encode(
+            new Reply.Welcome(version, it.node(), it.clusterId(), it.wallMillis(), it.seenAs())));
   }
 
   private static Optional<Reply.Welcome> welcomeIn(byte[] frame) {

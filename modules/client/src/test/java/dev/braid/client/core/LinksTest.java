@@ -58,7 +58,7 @@ class LinksTest implements Link.Listener {
   }
 
   private static byte[] welcomeOf(int node) {
-    return Reply.CODEC.encode(new Reply.Welcome(Limits.PROTOCOL_VERSION, node, 1, 0));
+    return Reply.CODEC.encode(new Reply.Welcome(Limits.PROTOCOL_VERSION, node, 1, 0, 0));
   }
 
   @Override

@@ -40,6 +40,11 @@ public interface Connection {
     return Optional.empty();
   }
 
+  /** The other end's port, above the last 32 bits of its IP address; or 0 if it has neither. */
+  default long remoteEnd() {
+    return 0;
+  }
+
   /** Why a connection that was dialled could not be made, once that is known. */
   default Optional<String> dialFailure() {
     return Optional.empty();

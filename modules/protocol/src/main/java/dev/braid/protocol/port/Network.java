@@ -10,9 +10,12 @@ public interface Network {
 
   /**
    * A number that this machine's clients share, and that other machines' clients do not. Empty
-   * until it has connected to another machine.
+   * until a node on another machine has welcomed it.
    */
   default OptionalInt machineNumber() {
     return OptionalInt.empty();
   }
+
+  /** A node has given its {@link Connection#remoteEnd}, which shows whether a NAT is in between. */
+  default void onSeenAs(Connection dialled, long end) {}
 }

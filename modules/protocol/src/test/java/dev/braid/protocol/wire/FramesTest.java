@@ -46,7 +46,7 @@ class FramesTest {
   @Test
   void theHandshakeIsPinned() {
     pinned(Request.CODEC, new Request.Hello(1, 0, 0, "t"), "01 02 00 00 0274");
-    pinned(Reply.CODEC, new Reply.Welcome(1, 3, 7, 1000), "01 02 06 0e d00f");
+    pinned(Reply.CODEC, new Reply.Welcome(1, 3, 7, 1000, 5), "01 02 06 0e d00f 0a");
     Problem problem = new Problem(Problem.Code.UNSUPPORTED_VERSION, "no");
     pinned(Reply.CODEC, new Reply.Goodbye(problem), "02 01 046e6f");
   }

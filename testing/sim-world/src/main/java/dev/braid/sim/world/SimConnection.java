@@ -39,6 +39,7 @@ final class SimConnection implements Connection {
 
   /** Its events that wait among the clients'. Later ones must follow them. */
   private int queued;
+
   private boolean pumping;
   private boolean swallowing;
   private boolean deaf;
@@ -144,7 +145,7 @@ final class SimConnection implements Connection {
 
   @Override
   public void expedite() {
- expedited = true;
+    expedited = true;
     frameLimit = Limits.FRAME_BYTES;
   }
 
@@ -207,9 +208,14 @@ final class SimConnection implements Connection {
   /** The frame is null at the end of the stream. */
   private void deliver(byte[] frame, Runnable event) {
     if (queued > 0 || (accepted && !expedited && owner.queuesClients())) {
- queued++;
+      queued++;
       var arrival = new SimNetwork.Frame(remote, owner.machine(), number, frame);
-      owner.deliverFromClient(frame == null ? 1 : network.eventsIn(arrival), () -> { queued--; event.run(); });
+      owner.deliverFromClient(
+          frame == null ? 1 : network.eventsIn(arrival),
+          () -> {
+            queued--;
+            event.run();
+          });
     } else {
       owner.deliver(event);
     }

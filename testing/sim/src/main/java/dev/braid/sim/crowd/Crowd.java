@@ -60,7 +60,7 @@ final class Crowd {
     world = new World(seed);
     dice = new Dice(seed); // So that every version of the code meets the same machines.
     Tuning tuning = Tuning.DEFAULT.withLaneMessagesPerSecond(options.laneRate);
- cluster = SimCluster.launch(world, CrowdOptions.BROKERS, CrowdOptions.ZONES, tuning);
+    cluster = SimCluster.launch(world, CrowdOptions.BROKERS, CrowdOptions.ZONES, tuning);
     cluster.await("it has formed", () -> cluster.nodes().stream().allMatch(SimNode::isReady));
     victim = cluster.nodes().get(CrowdOptions.VICTIM - 1).machine();
     budgets = new PacketBudgets(world, (long) (options.latencyMillis * MILLISECOND));
@@ -96,7 +96,7 @@ final class Crowd {
     began = world.now();
     world.watch(this::onLine);
     world.after(options.faultSecond * SECOND, this::strike);
- world.after((options.faultSecond + options.killAfter) * SECOND, this::cutPower);
+    world.after((options.faultSecond + options.killAfter) * SECOND, this::cutPower);
     offer();
     addOtherTraffic();
     double hopeless =
@@ -119,7 +119,10 @@ final class Crowd {
     for (int i = 0; i < sends; i++) {
       double share = dice.nextDouble() * keyShares[keyShares.length - 1];
       String key = "m" + ~Arrays.binarySearch(keyShares, share);
-      clients.send(dice.chance(sale / rate) ? CrowdClients.SALE + dice.nextInt(options.sales) : key, second < options.wakeSecond ? 1 - options.sleepers : 1, dice);
+      clients.send(
+          dice.chance(sale / rate) ? CrowdClients.SALE + dice.nextInt(options.sales) : key,
+          second < options.wakeSecond ? 1 - options.sleepers : 1,
+          dice);
     }
     world.after((long) (sends * SECOND / rate), this::offer);
   }

@@ -116,11 +116,11 @@ final class CrowdClients {
   }
 
   /** From any producer that is awake, for any order. */
- void send(String key, double awakeShare, Dice dice) {
- int core;
- do {
- core = dice.nextInt(cores.size());
- } while (core % 100 >= 100 * awakeShare);
+  void send(String key, double awakeShare, Dice dice) {
+    int core;
+    do {
+      core = dice.nextInt(cores.size());
+    } while (core % 100 >= 100 * awakeShare);
     byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(world.now()).array();
     Message message = Message.of(key, Integer.toString(dice.nextInt(1 << 20), 32), value);
     var payment =

@@ -1,6 +1,6 @@
 package dev.braid.sim.crowd;
-import dev.braid.broker.Tuning;
 
+import dev.braid.broker.Tuning;
 import picocli.CommandLine.Option;
 
 /** The machines, load and faults of one run. */
@@ -67,7 +67,9 @@ final class CrowdOptions {
   @Option(names = "--slow", description = "The share of its budget that node 17 keeps.")
   double slow = 1;
 
-  @Option(names = "--stolen", description = "The share of its time that node 17 loses, in stalls of 20 ms.")
+  @Option(
+      names = "--stolen",
+      description = "The share of its time that node 17 loses, in stalls of 20 ms.")
   double stolen;
 
   @Option(names = "--kill", description = "How many nodes of node 17's zone lose power.")
@@ -82,10 +84,14 @@ final class CrowdOptions {
   @Option(names = "--sales", description = "How many keys share that rate.")
   int sales = 1;
 
-  @Option(names = "--kill-after", description = "How many seconds after the rest the nodes lose power.")
+  @Option(
+      names = "--kill-after",
+      description = "How many seconds after the rest the nodes lose power.")
   int killAfter;
 
-  @Option(names = "--sleepers", description = "The share of the producers that send nothing at first.")
+  @Option(
+      names = "--sleepers",
+      description = "The share of the producers that send nothing at first.")
   double sleepers;
 
   @Option(names = "--wake-at", description = "The second at which they begin, with their old maps.")
@@ -123,7 +129,8 @@ final class CrowdOptions {
         && Math.min(lanes, Math.min(districts, topRank)) > 0
         && Math.min(Math.min(brokerPackets, loadPackets), Math.min(cold, slow)) > 0
         && Math.min(sales, laneRate) > 0
- && Math.max(loss, Math.max(stolen, sleepers)) < 1 && Math.min(sleepers, killAfter) >= 0
+        && Math.max(loss, Math.max(stolen, sleepers)) < 1
+        && Math.min(sleepers, killAfter) >= 0
         && surge >= 1;
   }
 }

@@ -18,7 +18,7 @@ import java.util.List;
  */
 final class PacketBudgets implements SimNetwork.Tap {
   private static final long DELAYED_ACK_NANOS = 40 * MILLISECOND;
-  
+
   private static final int WHEEL_MILLIS = 1 << 16;
 
   /** A connection sends no more packets in a round trip. Further frames share them. */
@@ -29,7 +29,7 @@ final class PacketBudgets implements SimNetwork.Tap {
     double packetsPerSecond;
     double stolen;
     long meanStallNanos = 4 * MILLISECOND;
- long extraNanos;
+    long extraNanos;
     long in;
     long out;
     private long inFreeAt;

@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
-
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.cluster.Trap;
@@ -36,7 +35,6 @@ class LargeSendCopiesTest {
 
   /** It takes 120 ms to cross, and a relay is doubted after 12. */
   @Test
-  
   void aSmallerRelayedOneCrossesOnce() {
     int bytes = 120_000;
     Shop shop = Shop.byHand(12, 1);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
-
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -42,7 +41,6 @@ class SealedBacklogTest {
 
   @ParameterizedTest(name = "the lane is sealed: {0}")
   @ValueSource(booleans = {false, true})
-  
   void aBacklogCausesNoElection(boolean move) {
     assertNoFlood(2 * EVENTS_PER_SECOND, move);
     assertThat(elections).isZero();
@@ -56,7 +54,6 @@ class SealedBacklogTest {
   }
 
   @Test
-  
   void aLoadOfFourTimesWhatALeaderCanTakeCausesNoElection() {
     for (int seed = 1; seed <= 3; seed++) {
       assertNoFlood(seed, 4 * EVENTS_PER_SECOND, true);

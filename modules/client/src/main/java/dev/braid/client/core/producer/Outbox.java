@@ -220,7 +220,7 @@ final class Outbox {
     tookNanos = 0;
     if (send.doubts == 1) {
       trips.onTrip(now, trip);
- trips.onCarried(send.record.length, trip);
+      trips.onCarried(send.record.length, trip);
     }
     for (int saved = 0; saved < next - send.sequence; saved++) {
       window.onSaved(now, send.sentAt, trips.queuedNanos(trip), flying - saved, waiting);
