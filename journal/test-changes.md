@@ -1077,3 +1077,9 @@ None of the five excuses gained a planted violation. The reading of `Fence.withh
 No limit, load or seed changed. Three cases of `SealedBacklogTest` lost their marks, and must now pass ([the bug](bugs/overload-deposes-a-leader.md)). Nobody else has checked this yet.
 
 `MachineNumberTest` now gives the address that a node sees, where it gave the node's own. It asks for the same choices, and for two more.
+## An owner of several topics
+
+`LargerTopicTest.aLargeTopicIsWritableBesideAnOwnerOfSeveral` showed [no-quota-by-principal](bugs/no-quota-by-principal.md) in a cluster with no principals, where no fix could tell whose the topics were.
+One principal now creates and writes its five topics, and has no quota. The sizes, the load and the assertion are the same. Five topics with no owner still fill the disks, which no test now shows.
+
+`PortTest` expects every metric of the alerts from a node without rules. It now leaves out `braid_quota_used` and `braid_quota_limit`, which `PrincipalQuotaIT` expects.

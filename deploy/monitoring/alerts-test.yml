@@ -23,6 +23,8 @@ tests:
       - {series: 'braid_save_duration_seconds_bucket{job="braid", le="0.1"}', values: 0+100x90}
       - {series: 'braid_save_duration_seconds_bucket{job="braid", le="+Inf"}', values: 0+100x90}
       - {series: 'braid_pushed_back_appends_total{job="braid"}', values: 0x60 0+500x30}
+      - {series: 'braid_quota_used{job="braid", principal="p", resource="stored-bytes"}', values: 50x60 90x30}
+      - {series: 'braid_quota_limit{job="braid", principal="p", resource="stored-bytes"}', values: 100x90}
       - {series: 'braid_topic_quota_ratio{job="braid", topic="t"}', values: 0.5x60 0.9x30}
       - {series: 'braid_topic_deduplication_ratio{job="braid", topic="t"}', values: 0.5x60 1x30}
       - {series: 'braid_topic_heat_ratio{job="braid", topic="t"}', values: 0.4x60 1.5x30}
@@ -55,6 +57,7 @@ tests:
           - {value: 1, labels: '{alertname="BraidClockSkewed"}'}
           - {value: 1, labels: '{alertname="BraidSavesSlow"}'}
           - {value: 1, labels: '{alertname="BraidPushingBack"}'}
+          - {value: 1, labels: '{alertname="BraidPrincipalNearQuota"}'}
           - {value: 1, labels: '{alertname="BraidTopicNearQuota"}'}
           - {value: 1, labels: '{alertname="BraidTopicHasTooManyProducers"}'}
           - {value: 1, labels: '{alertname="BraidLaneStaysHot"}'}

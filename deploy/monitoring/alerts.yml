@@ -84,6 +84,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} is refusing messages, for producers to retry."}
 
+      - alert: BraidPrincipalNearQuota
+        expr: max by (job, principal, resource) (braid_quota_used / braid_quota_limit{resource=~".*bytes.*"}) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.principal }} is near its quota of {{ $labels.resource }}, or past it."}
+
       - alert: BraidTopicNearQuota
         expr: max by (job, topic) (braid_topic_quota_ratio) > 0.8
         for: 1m

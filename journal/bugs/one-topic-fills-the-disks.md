@@ -20,7 +20,7 @@ Retention trims whole runs, so a steady topic's size is a sawtooth one segment h
 
 What is free is judged by the log's two roomiest disks. It used to be capped by the leader's own, so a leader with the only small disk refused a topic, and never became full enough to hand over. `RepairsFillTheDiskIT` showed that once more room was kept.
 
-An owner of several topics can still take most of the rest with each: that is [no-quota-by-principal](no-quota-by-principal.md).
+An owner of several topics could still take most of the rest with each: that was [no-quota-by-principal](no-quota-by-principal.md).
 
 ## Cost
 

@@ -1,5 +1,6 @@
 package dev.braid.server;
 
+import dev.braid.protocol.Quantity;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;

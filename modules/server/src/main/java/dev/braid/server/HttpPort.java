@@ -114,7 +114,7 @@ final class HttpPort implements Node, AutoCloseable {
   @Override
   public CompletableFuture<Vitals> vitals() {
     return CompletableFuture.supplyAsync(
-        () -> new Vitals(broker.isReady(), broker.view(), broker.report()), loop);
+        () -> new Vitals(broker.isReady(), broker.view(), broker.report(), broker.quotas()), loop);
   }
 
   @Override

@@ -169,6 +169,7 @@ class PortTest {
           .matcher(files)
           .results()
           .map(MatchResult::group)
+          .filter(it -> !it.startsWith("braid_quota_")) // It has no rules: see PrincipalQuotaIT.
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -4,17 +4,12 @@ import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
-import dev.braid.protocol.wire.Problem;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Holds a node's rules, and shares its connections and its time among principals. */
 public final class AccessControl {
-  private static final Logger LOG = LoggerFactory.getLogger(AccessControl.class);
-
   /**
    * A seat is the right to one connection. A principal may hold this many for each that is free, so
    * it can never take the last.
@@ -26,9 +21,6 @@ public final class AccessControl {
 
   /** After more floods than this in a second, a principal may not connect for a second. */
   private static final int FLOODS_PER_SECOND = 4;
-
-  private static final int AUDIT_LINES_PER_SECOND = 2;
-  private static final int AUDIT_LINE_CHARS = 300;
 
   /** What one principal's connections have between them. */
   static final class Share {
@@ -48,20 +40,29 @@ public final class AccessControl {
   /** Bounded by the names that rules have had. */
   private final Map<String, Share> shares = new HashMap<>();
 
-  private final RateLimit auditLines = new RateLimit(AUDIT_LINES_PER_SECOND);
+  private final AuditLog audit;
+  private final WriteQuotas quotas;
   private Rules rules;
   private int seats = Integer.MAX_VALUE;
   private int seatsTaken;
-  private long unlogged;
 
   public AccessControl(NodeContext node) {
     this.node = node;
+    this.audit = new AuditLog(node);
+    this.quotas = new WriteQuotas(node, audit);
   }
 
   /** While the rules are null, anyone may do anything. Later calls bind open connections too. */
   public void enforce(Rules rules, int seats) {
     this.rules = rules;
     this.seats = seats;
+    if (rules != null) {
+      quotas.enforce(rules);
+    }
+  }
+
+  public WriteQuotas quotas() {
+    return quotas;
   }
 
   public Authorizer passFor(Connection connection) {
@@ -110,19 +111,7 @@ public final class AccessControl {
     seatsTaken -= count;
   }
 
-  /** Every refusal is counted, and a few each second are logged. */
-  void audit(Connection from, Problem problem) {
-    node.marks().hit(problem.code() == Problem.Code.DENIED ? "access.denied" : "access.deferred");
-    if (!auditLines.spend(1, nanos())) {
-      unlogged++;
-      return;
-    }
-    String text = problem.message();
-    LOG.warn(
-        "AUDIT: refused {}: {}{}",
-        from,
-        text.substring(0, Math.min(text.length(), AUDIT_LINE_CHARS)).replaceAll("[^ -~]", "?"),
-        unlogged == 0 ? "" : " (and " + unlogged + " more since the last such line)");
-    unlogged = 0;
+  AuditLog audit() {
+    return audit;
   }
 }

@@ -2,6 +2,7 @@ package dev.braid.broker.access;
 
 import dev.braid.broker.cluster.Tenant;
 import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.Optional;
@@ -18,6 +19,13 @@ public interface Authorizer {
   /** Why this request may not be carried out, if it may not. */
   default Optional<Problem> check(Request request) {
     return Optional.empty();
+  }
+
+  /** What a producer is told, of appends in which {@link #check} has just found this problem. */
+  default Refusal refusalFor(Problem problem) {
+    return problem.code() == Problem.Code.UNAVAILABLE
+        ? new Refusal.Busy(problem.message())
+        : new Refusal.Rejected(problem);
   }
 
   /** Why its hello would no longer be welcome, now that the rules have changed. */

@@ -35,7 +35,7 @@ final class OpenAuthorizer implements Authorizer {
 
   private Optional<Problem> takeSeat() {
     if (!access.seatAnyone()) {
-      access.audit(connection, FULL);
+      access.audit().onRefused("", connection, FULL);
       return Optional.of(FULL);
     }
     seats++;

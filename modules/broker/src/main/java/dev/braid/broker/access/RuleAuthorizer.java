@@ -12,6 +12,7 @@ import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.AppendsReader;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.Optional;
@@ -46,6 +47,8 @@ final class RuleAuthorizer implements Authorizer {
   private String token = "";
   private String principal = "";
   private AccessControl.Share share;
+  private Allowance allowance;
+  private boolean overQuota;
   private boolean flooding;
   private boolean tunnelled;
 
@@ -85,6 +88,7 @@ final class RuleAuthorizer implements Authorizer {
       return audit(deny("no rule names " + principal));
     }
     connection.chargeTo(principal);
+    allowance = access.quotas().allowanceOf(principal);
     share = access.seat(principal).orElse(null);
     return share != null
         ? ALLOWED
@@ -93,6 +97,7 @@ final class RuleAuthorizer implements Authorizer {
 
   @Override
   public Optional<Problem> check(Request sent) {
+    overQuota = false;
     Request request = sent instanceof Request.Relay relay ? unwrap(relay) : sent;
     Optional<Problem> problem = rules == access.rules() ? ALLOWED : recheck();
     if (problem.isEmpty()) {
@@ -104,8 +109,20 @@ final class RuleAuthorizer implements Authorizer {
       for (AppendsReader each = appends.reader(); !flooding && each.next(); ) {
         charge(REQUEST_POINTS);
       }
+    } else if (!flooding) {
+      problem =
+          access.quotas().objection(principal, allowance, producingTo, appends.body().length());
+      overQuota = problem.isPresent();
+      return problem;
     }
     return audit(flooding ? defer(principal + " is flooding this connection") : problem);
+  }
+
+  @Override
+  public Refusal refusalFor(Problem problem) {
+    return overQuota
+        ? new Refusal.OverQuota(problem.message())
+        : Authorizer.super.refusalFor(problem);
   }
 
   private void charge(int points) {
@@ -287,7 +304,8 @@ final class RuleAuthorizer implements Authorizer {
               .or(() -> need(Action.ADMINISTER, it.deadLetterTopic()));
       case Operation.OnCursor it -> needOnLane(Action.ADMINISTER, it.lane());
       case Operation.Reading it -> needOnLane(Action.CONSUME, it.lane());
-      case Operation.ImportRecords it -> needOnLane(Action.ADMINISTER, it.lane());
+      case Operation.ImportRecords it ->
+          needOnLane(Action.ADMINISTER, it.lane()).or(() -> needQuota(it));
       case Operation.FinishRestore it ->
           need(Action.ADMINISTER, it.topic())
               .or(() -> need(Action.ADMINISTER, it.topic() + TopicInfo.RESTORING));
@@ -298,6 +316,14 @@ final class RuleAuthorizer implements Authorizer {
               .flatMap(lane -> needOnLane(Action.ADMINISTER, lane).stream())
               .findFirst();
     };
+  }
+
+  private Optional<Problem> needQuota(Operation.ImportRecords restore) {
+    int topic = access.metadata().lineage().lane(restore.lane()).map(LaneInfo::topic).orElse(0);
+    int bytes = restore.records().stream().mapToInt(it -> it.length).sum();
+    return access
+        .quotas()
+        .objection(principal, access.quotas().allowanceOf(principal), topic, bytes);
   }
 
   private Optional<Problem> needOnLane(Action action, long lane) {
@@ -353,7 +379,7 @@ final class RuleAuthorizer implements Authorizer {
 
   private Optional<Problem> audit(Optional<Problem> problem) {
     if (problem.isPresent()) {
-      access.audit(connection, problem.get());
+      access.audit().onRefused(share == null ? "" : principal, connection, problem.get());
     }
     return problem;
   }

@@ -20,7 +20,8 @@ public record NodeContext(
     Peers peers,
     ClusterClock clock,
     Stalls stalls,
-    BufferLimits buffers) {
+    BufferLimits buffers,
+    TopicSizes topicSizes) {
   /** For about this long, a node that has started is compiling, and slow. */
   public static final long COLD_NANOS = 7 * Clock.SECOND;
 

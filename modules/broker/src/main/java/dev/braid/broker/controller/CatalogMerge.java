@@ -97,7 +97,8 @@ final class CatalogMerge {
             it.name() + "." + it.id(),
             it.startingLanes(),
             it.settings(),
-            it.createdMillis());
+            it.createdMillis(),
+            it.owner());
   }
 
   /** It is above every version, generation and departure of either side. */
@@ -168,7 +169,14 @@ final class CatalogMerge {
             ? new GroupSettings(GroupSettings.BEGINNING, it.settings().strict())
             : it.settings();
     return new GroupInfo(
-        it.id(), it.topic(), it.name(), settings, it.deadLetters(), it.hold(), it.firstId());
+        it.id(),
+        it.topic(),
+        it.name(),
+        settings,
+        it.deadLetters(),
+        it.hold(),
+        it.firstId(),
+        it.owner());
   }
 
   /** Neither a dead-letter topic nor an overtaking is ever taken back. */

@@ -152,7 +152,13 @@ final class Decisions {
     int id = nextId();
     return Decision.of(
         new Change.TopicCreated(
-            new TopicInfo(id, create.topic(), create.lanes(), create.settings(), nowMillis),
+            new TopicInfo(
+                id,
+                create.topic(),
+                create.lanes(),
+                create.settings(),
+                nowMillis,
+                tenant.principal()),
             startingLanes(create.lanes(), homes)));
   }
 
@@ -178,7 +184,8 @@ final class Decisions {
             topic.name(),
             topic.startingLanes(),
             alter.changes().applyTo(topic.settings()),
-            topic.createdMillis());
+            topic.createdMillis(),
+            topic.owner());
     return Decision.of(new Change.TopicChanged(altered, List.of()));
   }
 
@@ -204,7 +211,8 @@ final class Decisions {
                 settings,
                 group.deadLetters(),
                 group.hold(),
-                group.firstId())
+                group.firstId(),
+                group.owner())
             .withHold(group.hold().maxLagMillis(), false);
     return Decision.of(new Change.GroupDeleted(group.id()), new Change.GroupCreated(next));
   }
@@ -243,7 +251,8 @@ final class Decisions {
   }
 
   private Change created(int topic, String name, GroupSettings settings) {
-    return new Change.GroupCreated(new GroupInfo(nextId(), topic, name, settings));
+    return new Change.GroupCreated(
+        new GroupInfo(nextId(), topic, name, settings).withOwner(tenant.principal()));
   }
 
   /** Parked sub-keys need their dead letters, so a group keeps one dead-letter topic for life. */

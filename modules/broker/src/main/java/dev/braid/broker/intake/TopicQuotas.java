@@ -2,6 +2,7 @@ package dev.braid.broker.intake;
 
 import dev.braid.broker.HeapBudget;
 import dev.braid.broker.cluster.LaneCount;
+import dev.braid.broker.cluster.TopicSizes;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
@@ -11,7 +12,10 @@ import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
@@ -62,6 +66,11 @@ final class TopicQuotas {
     /** How many older topics have lanes in the log. */
     int rank;
 
+    /** Its owner's other topics that are on this node's disk, and their bytes. */
+    long siblings;
+
+    long siblingsBytes;
+
     Usage(TopicInfo topic, Lane anyLane) {
       this.topic = topic;
       this.anyLane = anyLane;
@@ -101,10 +110,10 @@ final class TopicQuotas {
   private long quotaNow(Usage usage) {
     long free = context.replica().quorumBytes();
     long regrowth = usage.trimmed ? Math.min(segmentBytes(), free) : 0;
-    long grown = usage.baselineBytes + free / GROWTH_DIVISOR + regrowth;
+    long grown = usage.baselineBytes + free / GROWTH_DIVISOR / (usage.siblings + 1) + regrowth;
     return free == 0 || isAlone()
         ? usage.quotaBytes
-        : Math.min(usage.quotaBytes, Math.max(largeBytes(free), grown));
+        : Math.min(usage.quotaBytes, Math.max(largeBytes(free) - usage.siblingsBytes, grown));
   }
 
   private boolean isAlone() {
@@ -130,7 +139,7 @@ final class TopicQuotas {
     OptionalLong committed = context.lanes().baselines().of(topic);
     long most = usage.storedBytes + free / GROWTH_DIVISOR;
     usage.baselineBytes = Math.min(committed.orElse(usage.storedBytes), most);
-    boolean large = usage.storedBytes >= largeBytes(free) && !isAlone();
+    boolean large = usage.storedBytes + usage.siblingsBytes >= largeBytes(free) && !isAlone();
     if (free == 0) {
       return;
     } else if (!large && committed.isPresent()) {
@@ -191,16 +200,39 @@ final class TopicQuotas {
       context.lanes().all().forEach(lane -> count(lane, now));
       byTopic.values().forEach(usage -> usage.storedBytes += refused.of(usage.topic.id()));
       byTopic.values().forEach(usage -> usage.quotaBytes = quotaOf(usage));
-      byTopic.values().forEach(usage -> reviewBaseline(usage, context.replica().quorumBytes()));
       oldestFirst =
           byTopic.values().stream().sorted(Comparator.comparingInt(it -> it.topic.id())).toList();
       for (int rank = 0; rank < oldestFirst.size(); rank++) {
         oldestFirst.get(rank).rank = rank;
       }
+      countSiblings();
+      byTopic.values().forEach(usage -> reviewBaseline(usage, context.replica().quorumBytes()));
       mostReplicas = countMostReplicas();
       laneBytes = LaneCount.of(context.lanes().all()).heapBytes();
     }
     shares = divideRoom();
+  }
+
+  /**
+   * One owner's topics have one share of the disks, or each could take most of what the last has
+   * left. An owner of every topic has nobody to leave room for.
+   */
+  private void countSiblings() {
+    TopicSizes sizes = context.node().topicSizes();
+    Map<String, LongSummaryStatistics> byOwner = new HashMap<>();
+    for (TopicInfo topic : context.lanes().catalog().topics()) {
+      var owned = byOwner.computeIfAbsent(topic.owner(), _ -> new LongSummaryStatistics());
+      if (sizes.of(topic.id()) > 0) {
+        owned.accept(sizes.of(topic.id()));
+      }
+    }
+    for (Usage usage : byTopic.values()) {
+      if (byOwner.size() > 1 && !usage.topic.owner().isEmpty()) {
+        long own = sizes.of(usage.topic.id());
+        usage.siblings = byOwner.get(usage.topic.owner()).getCount() - Long.signum(own);
+        usage.siblingsBytes = byOwner.get(usage.topic.owner()).getSum() - own;
+      }
+    }
   }
 
   /**

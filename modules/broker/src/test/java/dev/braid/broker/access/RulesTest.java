@@ -3,6 +3,7 @@ package dev.braid.broker.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.broker.cluster.Quota;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,15 @@ class RulesTest {
   }
 
   @Test
+  void quotasMayShareALineOrNot() {
+    Rules limits =
+        Rules.parse(List.of("quota shop bytes-per-second 2MiB lanes 1_000", "quota shop groups 0"));
+    assertThat(limits.quota("shop")).isEqualTo(new Quota(2 << 20, Quota.UNLIMITED, 1_000, 0));
+    assertThat(limits.quota("ops")).isEqualTo(Quota.NONE);
+    assertThat(limits.knows("shop")).isFalse();
+  }
+
+  @Test
   void aWrongTokenIsNotExcusedByACertificate() {
     assertThat(rules.principal(Optional.empty(), "open sesame")).contains("shop");
     assertThat(rules.principal(Optional.of("ops"), "")).contains("ops");
@@ -61,6 +71,13 @@ class RulesTest {
         "allow * produce pay",
         "allow braid-node-1 produce pay",
         "deny shop produce pay",
+        "quota shop lanes",
+        "quota shop lanes many",
+        "quota shop lanes -1",
+        "quota shop stored-bytes 1.5GiB",
+        "quota shop topics 5",
+        "quota shop lanes 5 lanes 6",
+        "quota braid-node-1 lanes 5",
         "token shop sesame"
       })
   void aLineThatIsNotUnderstoodIsAnError(String line) {

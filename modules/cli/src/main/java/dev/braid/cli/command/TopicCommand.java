@@ -1,9 +1,9 @@
 package dev.braid.cli.command;
 
+import dev.braid.protocol.Quantity;
 import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
-import dev.braid.server.Quantity;
 import dev.braid.view.LaneRow;
 import dev.braid.view.Snapshot;
 import dev.braid.view.TopicRow;

@@ -16,6 +16,7 @@ import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.OfStuck;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.QuotaUse;
 import dev.braid.protocol.model.TopicInfo;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -42,18 +43,21 @@ final class Gauges {
   private final boolean ready;
   private final ClusterView view;
   private final NodeReport report;
+  private final List<QuotaUse> quotas;
   private final MeterRegistry registry;
 
   Gauges(Vitals vitals, MeterRegistry registry) {
     this.ready = vitals.ready();
     this.view = vitals.view();
     this.report = vitals.report();
+    this.quotas = vitals.quotas();
     this.registry = registry;
   }
 
   void register() {
     node();
     cluster();
+    quotas.forEach(this::principal);
     report.replicas().forEach(this::replica);
     Map<Integer, List<OfLane>> lanes = report.lanes().stream().collect(groupingBy(OfLane::topic));
     for (TopicInfo topic : view.topics()) {
@@ -67,6 +71,12 @@ final class Gauges {
                 group -> group(Tags.of("topic", topic.name(), "group", group.name()), group, led));
       }
     }
+  }
+
+  private void principal(QuotaUse use) {
+    Tags tags = Tags.of("principal", use.principal(), "resource", use.resource());
+    gauge("quota.limit", tags, use.limit(), "A principal's quota, for the whole cluster.");
+    gauge("quota.used", tags, use.used(), "What it has of that. A rate includes refused writes.");
   }
 
   private void node() {

@@ -7,6 +7,7 @@ import java.util.Optional;
  * A consumer group. A seek replaces it with one of the same name and a higher ID.
  *
  * @param firstId the ID that it was created with. A seek keeps it, and a delete ends it
+ * @param owner as a {@linkplain TopicInfo topic's}
  */
 public record GroupInfo(
     int id,
@@ -15,17 +16,32 @@ public record GroupInfo(
     GroupSettings settings,
     Optional<DeadLetterPolicy> deadLetters,
     RetentionHold hold,
-    @Since(3) int firstId) {
+    @Since(3) int firstId,
+    @Since(4) String owner) {
   public GroupInfo {
     firstId = firstId == 0 ? id : firstId;
   }
 
+  public GroupInfo(
+      int id,
+      int topic,
+      String name,
+      GroupSettings settings,
+      Optional<DeadLetterPolicy> deadLetters,
+      RetentionHold hold) {
+    this(id, topic, name, settings, deadLetters, hold, id, "");
+  }
+
   public GroupInfo(int id, int topic, String name, GroupSettings settings) {
-    this(id, topic, name, settings, Optional.empty(), RetentionHold.UNLIMITED, id);
+    this(id, topic, name, settings, Optional.empty(), RetentionHold.UNLIMITED);
   }
 
   public GroupInfo withDeadLetters(DeadLetterPolicy policy) {
-    return new GroupInfo(id, topic, name, settings, Optional.of(policy), hold, firstId);
+    return new GroupInfo(id, topic, name, settings, Optional.of(policy), hold, firstId, owner);
+  }
+
+  public GroupInfo withOwner(String principal) {
+    return new GroupInfo(id, topic, name, settings, deadLetters, hold, firstId, principal);
   }
 
   public GroupInfo withHold(long maxLagMillis, boolean overtaken) {
@@ -36,7 +52,8 @@ public record GroupInfo(
         settings,
         deadLetters,
         new RetentionHold(maxLagMillis, overtaken),
-        firstId);
+        firstId,
+        owner);
   }
 
   /** The part of each parent that the group must finish before it reads this child. */

@@ -1,8 +1,24 @@
 package dev.braid.protocol.model;
 
-/** A topic. Its ID is never reused, even if its name is. */
+import dev.braid.protocol.codec.Since;
+
+/**
+ * A topic. Its ID is never reused, even if its name is.
+ *
+ * @param owner the principal that created it; empty if that administers the whole cluster, or was
+ *     not recorded
+ */
 public record TopicInfo(
-    int id, String name, int startingLanes, TopicSettings settings, long createdMillis) {
+    int id,
+    String name,
+    int startingLanes,
+    TopicSettings settings,
+    long createdMillis,
+    @Since(4) String owner) {
+  public TopicInfo(
+      int id, String name, int startingLanes, TopicSettings settings, long createdMillis) {
+    this(id, name, startingLanes, settings, createdMillis, "");
+  }
 
   /** Ends a topic's name until its restore is whole. */
   public static final String RESTORING = ".restoring";
@@ -12,6 +28,6 @@ public record TopicInfo(
   }
 
   public TopicInfo withName(String value) {
-    return new TopicInfo(id, value, startingLanes, settings, createdMillis);
+    return new TopicInfo(id, value, startingLanes, settings, createdMillis, owner);
   }
 }

@@ -203,6 +203,16 @@ public final class SimCluster {
     return producers.getLast();
   }
 
+  /** For nodes that enforce rules. */
+  public SimProducer producerOf(String principal, String topic) {
+    Machine machine = client(principal + clients().size());
+    machine.certify(principal);
+    Contact proved = new Contact(contact.seeds(), "", "secret" + producers.size());
+    producers.add(new SimProducer(machine, proved, history, topic, ProducerOptions.DEFAULT));
+    await("the producer has its map", producers.getLast()::isReady);
+    return producers.getLast();
+  }
+
   /** Creates a strict group that starts at the beginning. */
   public SimGroup group(String topic, String name) {
     return group(topic, name, GroupSettings.DEFAULT);

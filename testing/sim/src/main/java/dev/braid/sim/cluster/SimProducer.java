@@ -5,6 +5,7 @@ import dev.braid.client.core.Contact;
 import dev.braid.client.core.producer.ProducerBudget;
 import dev.braid.client.core.producer.ProducerCore;
 import dev.braid.client.core.producer.Send;
+import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Host;
@@ -43,7 +44,10 @@ public final class SimProducer {
     this.deadlineNanos = options.deadline().toNanos();
     this.core =
         new ProducerCore(host, contact, topic, new ProducerBudget(options.directConnections()));
-    this.id = host.random().nextLong(1, Long.MAX_VALUE);
+    this.id =
+        contact.secret().isEmpty()
+            ? host.random().nextLong(1, Long.MAX_VALUE)
+            : Identities.idOf(contact.secret());
     host.loop()
         .execute(
             () ->

@@ -2,7 +2,6 @@ package dev.braid.sim.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
@@ -94,9 +93,6 @@ class GreedyOwnerTest {
   /** The first is the control: the other rules would let it create the consumer's groups too. */
   @ParameterizedTest(name = "{0}")
   @ValueSource(strings = {"consume refunds group ledger", "administer orders", "consume * group *"})
-  @KnownBug(
-      value = "no-quota-by-principal",
-      cases = {"administer orders", "consume * group *"})
   void norUseUpTheShareOfAnotherPrincipal(String right) {
     Shop shop = Shop.byHand(1, 400);
     shop.admin.createTopic("refunds", 400, TopicSettings.DEFAULT);

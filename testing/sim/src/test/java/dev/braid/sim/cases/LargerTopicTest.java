@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
@@ -13,6 +12,7 @@ import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +22,7 @@ class LargerTopicTest {
   private static final int MESSAGE_BYTES = 10_000;
 
   private final SimCluster cluster = SimCluster.start(3);
+  private Function<String, SimProducer> producers = cluster::producer;
 
   /** The control. */
   @Test
@@ -61,12 +62,18 @@ class LargerTopicTest {
     assertPaymentsAreSaved();
   }
 
-  /** Each of its topics takes most of what the last has left. */
-  @KnownBug("no-quota-by-principal")
+  /** Each of its topics would take most of what the last has left. It has no quota. */
   @Test
   void aLargeTopicIsWritableBesideAnOwnerOfSeveral() {
     createTopics();
     write("payments", 600);
+    RawClient.enforce(
+        cluster,
+        "allow team administer clicks*",
+        "allow team produce clicks*",
+        "allow shop produce payments");
+    cluster.admin().machine().certify("team");
+    producers = topic -> cluster.producerOf(topic.equals("payments") ? "shop" : "team", topic);
     for (int topic = 0; topic < 5; topic++) {
       cluster.admin().createTopic("clicks" + topic, 1, TopicSettings.DEFAULT.withSplitting(false));
       write("clicks" + topic, 400);
@@ -84,7 +91,7 @@ class LargerTopicTest {
   }
 
   private List<Sent> write(String topic, int messages) {
-    SimProducer producer = cluster.producer(topic);
+    SimProducer producer = producers.apply(topic);
     List<Sent> sends = new ArrayList<>();
     for (int i = 0; i < messages; i++) {
       sends.add(producer.send("merchant", "order" + i, MESSAGE_BYTES));
@@ -94,7 +101,7 @@ class LargerTopicTest {
   }
 
   private void assertPaymentsAreSaved() {
-    SimProducer producer = cluster.producer("payments");
+    SimProducer producer = producers.apply("payments");
     List<Sent> sends = IntStream.range(0, 50).mapToObj(i -> producer.send("m" + i, "")).toList();
     cluster.world().runFor(5 * SECOND);
     assertThat(sends.stream().filter(Sent::isSaved).count()).as("payments saved").isEqualTo(50);

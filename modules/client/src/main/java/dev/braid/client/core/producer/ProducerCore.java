@@ -330,6 +330,8 @@ public final class ProducerCore implements Link.Listener {
       onDenied(link, outbox, rejected.problem());
     } else if (refusal instanceof Refusal.Rejected rejected) {
       reject(outbox, rejected.problem().message());
+    } else if (refusal instanceof Refusal.OverQuota over) {
+      transmitter.retryOverQuota(outbox, over.reason());
     } else if (refusal instanceof Refusal.Busy busy) {
       transmitter.retryMuchLater(outbox, busy.reason());
     } else {

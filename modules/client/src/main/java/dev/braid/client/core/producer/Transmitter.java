@@ -5,6 +5,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.AppendsWriter;
+import dev.braid.protocol.wire.Rounds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -244,6 +245,11 @@ final class Transmitter {
   void retryMuchLater(Outbox outbox, String trouble) {
     outbox.setbacks += budget.quickRetries.take(loop.nanos()) ? 0 : UNBUDGETED_DOUBLINGS;
     retryLater(outbox, trouble, BUSY_DOUBLINGS);
+  }
+
+  void retryOverQuota(Outbox outbox, String trouble) {
+    outbox.round = Rounds.afterQuota(outbox.round) - 1; // Rewinding adds one.
+    retryMuchLater(outbox, trouble);
   }
 
   void retryLater(Outbox outbox, String trouble) {

@@ -1,4 +1,4 @@
-package dev.braid.server;
+package dev.braid.protocol;
 
 import java.math.BigInteger;
 import java.util.List;
