@@ -33,4 +33,4 @@ A refusal was chosen over pausing the socket. A producer takes a silent node for
 
 ## Does a team at ten times its quota delay another?
 
-RESULTS
+In the simulator, `PrincipalQuotaTest` requires the other team's p99 to stay within 2 ms of what it is beside a team within its quota. `bench/quota/run` measures the same on real processes.

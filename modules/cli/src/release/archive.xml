@@ -4,17 +4,56 @@
   <formats><format>tar.gz</format></formats>
   <files>
     <file><source>../../braid</source><fileMode>0755</fileMode></file>
-    <file><source>../../LICENSE</source></file>
     <file><source>../server/src/main/resources/dev/braid/server/node.options</source></file>
     <file><source>../server/src/main/resources/dev/braid/server/node-linux.options</source></file>
     <file><source>src/release/braid.service</source></file>
     <file><source>src/release/node.conf</source></file>
   </files>
   <fileSets>
-    <fileSet><directory>../../docs</directory><outputDirectory>docs</outputDirectory></fileSet>
+    <!-- The documents, and the sources that they link to. With a pom, `braid` would try to build. -->
+    <fileSet>
+      <directory>${project.basedir}/../..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>*.md</include>
+        <include>LICENSE</include>
+        <include>bench/**</include>
+        <include>clients/**</include>
+        <include>deploy/**</include>
+        <include>docs/**</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
+        <include>modules/**</include>
+        <include>testing/**</include>
+        <include>workloads/**</include>
+      </includes>
+      <excludes>
+        <exclude>**/.*/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>**/node_modules/**</exclude>
+        <exclude>**/target/**</exclude>
+        <exclude>**/pom.xml</exclude>
+        <exclude>**/*.tar.gz</exclude>
+      </excludes>
+    </fileSet>
     <fileSet><directory>../../deploy/monitoring</directory><outputDirectory>monitoring</outputDirectory></fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet><outputDirectory>lib</outputDirectory><scope>runtime</scope></dependencySet>
+    <!-- The demo, the benchmark and the examples. A node loads none of it. -->
+    <dependencySet>
+      <outputDirectory>lib/extra</outputDirectory>
+      <scope>provided</scope>
+      <includes>
+        <include>dev.braid:braid-bench</include>
+        <include>dev.braid:braid-examples</include>
+        <include>com.fasterxml.jackson.dataformat:*</include>
+        <include>org.yaml:*</include>
+        <include>com.zaxxer:*</include>
+        <include>org.postgresql:*</include>
+        <include>org.tukaani:*</include>
+        <include>io.zonky.test.postgres:*</include>
+      </includes>
+    </dependencySet>
   </dependencySets>
 </assembly>

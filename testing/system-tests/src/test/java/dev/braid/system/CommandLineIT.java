@@ -205,7 +205,7 @@ class CommandLineIT {
     assertThat(braid.text("--version"))
         .matches("braid \\d\\S* \\((.*[0-9a-f]{8}.*|commit unknown)\\)\n");
     assertThat(braid.text("completion")).contains("complete -F", "--retention");
-    assertThat(braid.fail(2, "bench", "")).contains("sources");
+    assertThat(braid.fail(2, "sim", "")).contains("sources");
     assertThat(braid.fail(2, "topic craete", "")).contains("Did you mean");
     assertThat(braid.fail(2, "server --config node.conf --zoen a", ""))
         .contains("--zoen is not a setting");

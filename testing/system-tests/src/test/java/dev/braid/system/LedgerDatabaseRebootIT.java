@@ -15,7 +15,6 @@ class LedgerDatabaseRebootIT {
   @ParameterizedTest
   @ValueSource(strings = {"control", "fault"})
   void everyEventIsBooked(String which, @TempDir Path folder) throws Exception {
-    // The examples come with the sources, and not with a release.
     Script.passesOn(Path.of("../..").toAbsolutePath(), "ledger-database-reboot", which, folder);
   }
 }

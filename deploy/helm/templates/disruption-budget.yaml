@@ -1,0 +1,10 @@
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "braid.labels" . | nindent 4 }}
+spec:
+  # Any two nodes may hold replicas of one log, which needs two of its three.
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- include "braid.nodeLabels" . | nindent 6 }}
