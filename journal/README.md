@@ -63,6 +63,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Slices for workers, lanes for brokers](slices.md)
 - [Workers sample the nodes](worker-sampling.md), and what pages, progress and leases cost in packets
 - [What a message costs a worker](delivery-cost.md), for each style of handler
+- [Passing a stuck sub-key](passing.md): holds in the children, and no copy
 - [One scan for all slices](backlogs.md) of a backlog
 - [News of a split](split-news.md): every node tells some producers, so that the parent refuses few
 - [A cheaper controller](cheaper-controller.md): lanes as runs, and changes down a tree of nodes

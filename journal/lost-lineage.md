@@ -38,12 +38,12 @@ Their intact logs then stopped. Each refusal rested on an argument.
 
 ## What is left
 
-- A copy may include a replica's last entries, which were never acknowledged. If their producer sent them again, they are stored twice, with one ID.
-- If the controller itself has moved, and no node of the two histories dials the other, there are two clusters. Each keeps its messages.
-- One forgotten node that has no log's majority stops, and its minority copies must be exported.
-- Old disks reopen their logs a moment before their controller begins its term. Meanwhile a node whose replica of the controller has rejoined takes no other node's directory, and hears no replica that its own lacks. One that takes the lost directory just before that may still join both groups.
-- Clients that ran on may hold a lane's ID, or a log's term, from the other history. They must be restarted.
-- A directory that is too large for one entry is still refused.
+Each has a page and a marked test.
+
+- [copied-history-repeats](bugs/copied-history-repeats.md): a send that was in doubt may be stored twice, with one ID.
+- [two-clusters-after-a-rollback](bugs/two-clusters-after-a-rollback.md): if the controller itself has moved, no node of the two histories may dial the other.
+- [refused-after-a-rollback](bugs/refused-after-a-rollback.md): one forgotten node that has no log's majority stops, and its copies must be exported.
+- [client-of-a-lost-history](bugs/client-of-a-lost-history.md): clients that ran on must be restarted.
 
 ## Wrong guesses
 

@@ -1083,3 +1083,8 @@ No limit, load or seed changed. Three cases of `SealedBacklogTest` lost their ma
 One principal now creates and writes its five topics, and has no quota. The sizes, the load and the assertion are the same. Five topics with no owner still fill the disks, which no test now shows.
 
 `PortTest` expects every metric of the alerts from a node without rules. It now leaves out `braid_quota_used` and `braid_quota_limit`, which `PrincipalQuotaIT` expects.
+## Passing, and an early release after a merge
+
+- The seeds' `billing` group passes its stuck sub-keys in 30% of its runs. In those it is excused from parents first (`SimGroup.mayPass`), and from nothing else. The other groups are checked as before.
+- `ReleaseTest.aSubKeyCanBeReleasedWhereItIsListed` released in the parent. The child now lists the sub-key, so it requires that exactly one of the two does, and that the release there succeeds.
+- `aReleaseThatMustWaitForAMergesOtherParentSaysSo` is now `aReleaseInAParentThatTheGroupHasLeftNamesTheChild`. It reads the sub-key's ID from the child, and asserts the same.

@@ -23,6 +23,7 @@ the children's would break promise 3, and one that was handled before may not ex
 So it is with a sound worker beside a broken one. That makes the same calls as a worker with old code beside a sound one that has lost its database, which [parked 49 sound sub-keys](one-bad-worker-parks.md).
 
 Believing the worker was tried, and parked hundreds of sound sub-keys. The messages are reported as stuck. A second sound worker frees the lane, and so does `group dead-letter`.
+So does [`group pass`](../passing.md), once and for good: the children's messages then succeed, the worker is believed, and the whole run is dead-lettered (`aLoneWorkerDeadLettersARunOfThemIfItsGroupPasses`). What is open is the default, which keeps promise 3.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # release-after-a-merge
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a tester of the clients, in the third session
 
@@ -14,17 +14,15 @@ A finished parent's list is final, since the child may have been sent it. The ch
 
 ## Fix
 
-In part. The wrong answer is gone: the refusal says that the sub-key is still parked, names the child, and says when to release it there. So what is left is filed as a delay.
+A child that is still waiting commits the lists of the parents that are finished (`Inheritance.proposeEarly`), as it already did when it had no room for all. The sub-key is then listed there, and can be released and replayed.
+Its live messages still wait for every parent.
 
-**Still open:** no lane takes the release until the group has finished the merge's other parents, and the operator must then repeat it.
-
-**Tried, and undone:** to accept it in the parent. The parent replayed the letters, but the child already held the old list, and parked the sub-key again with none of them counted as replayed. So the answer was false, and a second release would repeat them.
-A parent cannot know whether its child has started. The child would have to commit each parent's list as it comes, and not all at once, which changes the rule that keeps a parked sub-key free of gaps. That was not built.
+**Tried, and undone:** to accept the release in the parent. The parent replayed the letters, but the child already held the old list, and parked the sub-key again with none of them counted as replayed.
 
 ## Cost
 
-None.
+One more commit. A list goes early only if it fits in its parent's equal share of the child's 12 MiB, so that [parked-too-much](parked-too-much.md) comes no sooner. A larger one waits as before.
 
 ## Test
 
-`ReleaseTest.aReleaseThatMustWaitForAMergesOtherParentSaysSo`. `aSubKeyCanBeReleasedWhereItIsListed` is marked.
+`ReleaseTest.aSubKeyCanBeReleasedWhereItIsListed`.

@@ -1,6 +1,6 @@
 # unisolated-message-takes-the-buffer
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: the developer who fixed [failing-message-takes-the-buffer](failing-message-takes-the-buffer.md), in the fourth session
 
@@ -11,11 +11,15 @@ In simulation, a worker with a buffer of 512 KiB had 32 failing messages in one 
 
 ## Cause
 
-A page that is larger than the buffer is taken alone, and no other fits while its message backs off. Only an isolated slice backs off before it takes the page (`PageAdmission.wouldBackOffAlone`), and at most 32 of a lane are isolated.
+A page that is larger than the buffer is taken alone, and no other fits while its message backs off. Only an isolated slice backed off before it took the page (`PageAdmission.wouldBackOffAlone`), and at most 32 of a lane are isolated.
 
-## Why it is open
+## Fix
 
-No fix was tried: it would change the worker's core, and no time was left to check that. Only buffers of under 2 MiB take a page alone; the default is 32 MiB.
+Any slice that begins with such a message backs off first. That deletes a condition.
+
+## Cost
+
+That slice's other keys wait for the back-off too, which the guarantees allow.
 
 ## Test
 

@@ -109,6 +109,12 @@ public interface Admin extends AutoCloseable {
    */
   void limitGroup(String topic, String group, Optional<Duration> maxLag);
 
+  /**
+   * Sets whether the group reads a sealed lane's children once only stuck sub-keys are left in it.
+   * Those sub-keys wait, in order, and nothing is skipped. It is an exception to parents first.
+   */
+  void passStuck(String topic, String group, boolean on);
+
   void splitLane(long lane, int ways);
 
   /** Merges adjacent open lanes, given in range order, after moving them into one log. */

@@ -162,6 +162,11 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void passStuck(String topic, String group, boolean on) {
+    call(new Operation.PassStuck(topic, group, on), Result.Done.class);
+  }
+
+  @Override
   public void splitLane(long lane, int ways) {
     call(new Operation.SplitLane(lane, ways), Result.Done.class);
   }

@@ -41,13 +41,17 @@ public record GroupLag(
       int workers,
       long lagMessages,
       double lagSeconds,
-      int unansweredLanes) {
+      int unansweredLanes,
+      boolean passesStuck) {
 
     public static String table(List<Total> groups) {
       return new Table<>(groups)
           .left("GROUP", Total::name)
           .left("TOPIC", Total::topic)
-          .left("ORDER", group -> group.strict ? "strict" : "relaxed")
+          .left(
+              "ORDER",
+              group ->
+                  (group.strict ? "strict" : "relaxed") + (group.passesStuck ? ", passing" : ""))
           .right("WORKERS", Total::workers)
           .right(
               "LAG",
@@ -118,7 +122,8 @@ public record GroupLag(
             workers.size(),
             lanes.stream().mapToLong(InLane::lagMessages).sum(),
             lanes.stream().mapToDouble(InLane::lagSeconds).max().orElse(0),
-            unanswered);
+            unanswered,
+            group.passesStuck());
     String policy = group.deadLetters().map(it -> describe(now, it)).orElse(null);
     return new GroupLag(total, lanes, workers, stuck, List.copyOf(parked.values()), policy);
   }

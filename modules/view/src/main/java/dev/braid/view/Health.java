@@ -233,6 +233,7 @@ public record Health(
                     "Retention has overtaken group "
                         + group.name()
                         + ", which is stopped until it is sought."));
+    notes.addAll(StuckNotes.of(now));
     return notes;
   }
 }

@@ -16,6 +16,7 @@ import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Problem;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -234,6 +235,10 @@ public final class Snapshot {
   public boolean lacksReportsOf(TopicInfo topic) {
     return lanesOf(topic).stream().anyMatch(lane -> leader(lane.log()).isEmpty())
         || view.openLanes(topic.id()).stream().anyMatch(lane -> activity(lane.id()).isEmpty());
+  }
+
+  Collection<OfLane> activities() {
+    return lanes.values();
   }
 
   /** Empty if its leader did not answer. */

@@ -10,7 +10,8 @@ import java.util.List;
  *
  * @param replayed whether it is a dead letter, whose offset is its number
  * @param countedAttempts those that rejected it as poison, and count towards dead-lettering it
- * @param holdsUpChildren whether its lane is sealed, so that the lane's children wait for it
+ * @param holdsUpChildren whether its lane is sealed and not passed, so that the lane's children
+ *     wait for it
  */
 public record StuckMessage(
     String id,
@@ -39,7 +40,7 @@ public record StuckMessage(
         failure.countedAttempts(),
         stuck.millis() / 1e3,
         Long.toHexString(stuck.worker()),
-        lane.sealed(),
+        lane.sealed() && !stuck.passed(),
         failure.error());
   }
 
@@ -57,7 +58,8 @@ public record StuckMessage(
             .left("ERROR", StuckMessage::error);
     return table
         + (messages.stream().anyMatch(StuckMessage::holdsUpChildren)
-            ? "A sealed lane's children wait for its stuck messages.\n"
+            ? "A sealed lane's children wait for its stuck messages. 'braid group pass' frees the"
+                + " other sub-keys.\n"
             : "")
         + "Fix the handler or its database, or see 'braid group skip --help' and 'braid group"
         + " dead-letter --help'.\n";

@@ -42,6 +42,11 @@ final class Table<T> {
               items.stream().map(String::valueOf).collect(Collectors.joining(","));
           default -> cell.toString();
         };
+    return printable(text);
+  }
+
+  /** Keys and errors come from clients, and must not control a terminal. */
+  static String printable(String text) {
     return text.replaceAll("\\p{Cc}", "?");
   }
 

@@ -67,6 +67,7 @@ class PoisonIT {
     awaitBooked("by-hand", "3", "5");
 
     theGroupsPolicyParksAnOrderUntilItIsReleased();
+    healthNamesTheCommandThatFreesOtherOrders();
   }
 
   private void theGroupsPolicyParksAnOrderUntilItIsReleased() {
@@ -96,6 +97,22 @@ class PoisonIT {
         .extracting(it -> it.id().producer())
         .containsOnly(booked.getFirst().id().producer());
     assertThat(refusal("group release pay ledger shop parked")).contains("has not parked");
+  }
+
+  private void healthNamesTheCommandThatFreesOtherOrders() {
+    fixed = false;
+    send("passed", "eleven");
+    String id = awaitStuck();
+    cluster.admin.splitLane(ledger().stuck().getFirst().lane(), 2);
+    send("passed", "12");
+    send("behind", "13");
+    Wait.until(
+        () -> assertThat(braid("cluster health")).contains(id, "braid group pass pay ledger"));
+
+    braid("group pass pay ledger");
+    awaitBooked("behind", "13");
+    fixed = true;
+    awaitBooked("passed", "eleven", "12");
   }
 
   private void book(List<Delivery> batch) {

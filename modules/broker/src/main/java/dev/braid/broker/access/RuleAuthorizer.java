@@ -295,6 +295,7 @@ final class RuleAuthorizer implements Authorizer {
       case Operation.DeleteTopic it -> need(Action.ADMINISTER, it.topic());
       case Operation.SeekGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.DeleteGroup it -> need(Action.ADMINISTER, it.topic());
+      case Operation.PassStuck it -> need(Action.ADMINISTER, it.topic());
       case Operation.LimitGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.EnsureGroup it ->
           need(Action.ADMINISTER, it.topic())

@@ -1,8 +1,8 @@
 package dev.braid.broker.controller;
 
+import dev.braid.broker.cluster.Adopted;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
-import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ final class Adoptions {
   }
 
   /** Says whether it may confirm something that could not be confirmed before. */
-  boolean hear(PeerMessage.Adopted adopted) {
+  boolean hear(Adopted adopted) {
     versions.merge(adopted.log(), adopted.version(), Math::max);
     for (long departure : adopted.recalled()) {
       recalled.computeIfAbsent(departure, _ -> new HashSet<>()).add(adopted.log());

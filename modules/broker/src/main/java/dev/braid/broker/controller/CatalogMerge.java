@@ -176,7 +176,8 @@ final class CatalogMerge {
         it.deadLetters(),
         it.hold(),
         it.firstId(),
-        it.owner());
+        it.owner(),
+        it.passesStuck());
   }
 
   /** Neither a dead-letter topic nor an overtaking is ever taken back. */

@@ -113,6 +113,7 @@ final class CommandOrder {
       case Operation.EnsureGroup it -> "topic " + it.topic();
       case Operation.SeekGroup it -> "topic " + it.topic();
       case Operation.DeleteGroup it -> "topic " + it.topic();
+      case Operation.PassStuck it -> "topic " + it.topic();
       case Operation.LimitGroup it -> "topic " + it.topic();
       case Operation.SetDeadLetters it -> "topic " + it.topic();
       case Operation.FinishRestore it -> "topic " + it.topic();

@@ -1,6 +1,7 @@
 package dev.braid.broker.controller;
 
 import dev.braid.broker.RolledBackException;
+import dev.braid.broker.cluster.Adopted;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.LogLoads;
@@ -142,7 +143,7 @@ final class ControllerLeader {
     }
     lostChanges.hear(heartbeat);
     refused.onAccepted(heartbeat.node());
-    for (PeerMessage.Adopted adopted : heartbeat.adopted()) {
+    for (Adopted adopted : heartbeat.adopted()) {
       highestCatalogVersion = Math.max(highestCatalogVersion, adopted.version());
     }
     liveness.observe(heartbeat, node.nanos());

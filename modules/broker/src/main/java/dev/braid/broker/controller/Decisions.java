@@ -94,6 +94,11 @@ final class Decisions {
           withGroup(limit.topic(), limit.group(), group -> limit(group, limit.maxLagMillis()));
       case Operation.FinishRestore it ->
           withTopic(it.topic() + TopicInfo.RESTORING, topic -> finishRestore(topic, it));
+      case Operation.PassStuck pass ->
+          withGroup(
+              pass.topic(),
+              pass.group(),
+              group -> Decision.of(new Change.GroupAltered(group.withPassesStuck(pass.on()))));
       case Operation.DrainNode drain -> drain(drain);
       default -> throw new AssertionError("not the controller's: " + operation);
     };
@@ -212,7 +217,8 @@ final class Decisions {
                 group.deadLetters(),
                 group.hold(),
                 group.firstId(),
-                group.owner())
+                group.owner(),
+                group.passesStuck())
             .withHold(group.hold().maxLagMillis(), false);
     return Decision.of(new Change.GroupDeleted(group.id()), new Change.GroupCreated(next));
   }

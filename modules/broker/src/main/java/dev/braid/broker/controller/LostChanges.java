@@ -1,5 +1,6 @@
 package dev.braid.broker.controller;
 
+import dev.braid.broker.cluster.Adopted;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fork;
@@ -87,7 +88,7 @@ final class LostChanges {
     if (heartbeat.savedVersion() >= restarted) {
       reports.hear(heartbeat);
     }
-    for (PeerMessage.Adopted log : heartbeat.adopted()) {
+    for (Adopted log : heartbeat.adopted()) {
       if (!log.strays().isEmpty() && !log.strays().unknownTo(metadata).isEmpty()) {
         strays = log.strays();
       }

@@ -52,14 +52,10 @@ final class Balancer {
 
   void tend(LaneDelivery delivery) {
     for (SliceSender sender : delivery.senders()) {
-      boolean wanted =
-          sender.worker == 0
-              ? !delivery.isDone(sender) && delivery.members().isLive()
-              : sender.isAbandoned();
       if (!sender.isActive()) {
         sender.revoke();
         delivery.proceed(sender);
-      } else if (wanted) {
+      } else if (shouldChangeWorker(sender)) {
         delivery.move(sender, 0);
       } else {
         delivery.failures.isolateIfHeldBack(sender);
@@ -68,13 +64,23 @@ final class Balancer {
     if (delivery.isReleased()) {
       cut(delivery);
     }
-    if (delivery.awaitsRoom()) {
+    if (delivery.hasInheritedInPart()) {
       rejoinAfterReplays(delivery);
     } else if (mayRejoin(delivery)) {
       delivery.rejoin(delivery.senders());
     } else if (delivery.senders().size() > 1 && hasSettled(delivery)) {
       rejoinAroundAnIsolatedSlice(delivery);
     }
+  }
+
+  /**
+   * A lane that has been passed may stay unfinished for long, so its other slices need no leases.
+   */
+  private static boolean shouldChangeWorker(SliceSender sender) {
+    LaneDelivery delivery = sender.delivery;
+    return sender.worker == 0
+        ? !delivery.isDone(sender) && !(sender instanceof HeldSender) && delivery.members().isLive()
+        : sender.isAbandoned() || (delivery.isDone(sender) && delivery.cursor().passed());
   }
 
   /** A parent's leader chooses among its own workers, which may not report to the child's. */
@@ -93,7 +99,7 @@ final class Balancer {
   private static void rejoinAfterReplays(LaneDelivery delivery) {
     List<SliceSender> run = new ArrayList<>();
     for (SliceSender sender : delivery.senders()) {
-      if (sender.isActive() && !(sender instanceof ReplaySender)) {
+      if (sender.isActive() && !(sender instanceof ReplaySender || sender instanceof HeldSender)) {
         run.add(sender);
       } else if (run.size() > 1) {
         break;

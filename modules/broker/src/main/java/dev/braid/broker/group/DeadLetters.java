@@ -187,8 +187,7 @@ final class DeadLetters {
             + delivery.lane.id()
             + ", and the sub-key is still parked. Release it again in lane "
             + heir.id()
-            + ", which lists it once the group's workers have finished all of that lane's parents"
-            + ", and it has room");
+            + ", which lists it as soon as it has room");
   }
 
   /**
@@ -249,6 +248,9 @@ final class DeadLetters {
         .flatMap(seal -> seal.children().stream())
         .filter(child -> heirs.contains(child.id()))
         .forEach(child -> own.removeAll(parking().within(child.range())));
+    if (delivery.cursor().passed()) {
+      own.removeIf(it -> delivery.lane.hasPassedOn(delivery.group, it.id()));
+    }
     return own;
   }
 }

@@ -214,6 +214,7 @@ public final class DeliveryManager {
     for (LaneDelivery delivery : byWork) {
       delivery.senders().forEach(SliceSender::watchWorker);
       gate.ask(delivery);
+      gate.passIfStuck(delivery);
       balancer.tend(delivery);
       delivery.lag.tick();
       delivery.chase();

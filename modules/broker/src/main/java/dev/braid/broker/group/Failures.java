@@ -253,6 +253,11 @@ final class Failures {
     return !failing.isEmpty() && failing.stream().anyMatch(this::isStuck);
   }
 
+  /** Whether the sender is stuck on a message that is as isolated as it can be. */
+  boolean isStuckAlone(SliceSender sender) {
+    return of(sender).filter(this::isStuck).isPresent() && !mayIsolate(sender);
+  }
+
   private boolean isStuck(Failing message) {
     return message.failure.attempts() >= ATTEMPTS_PER_WORKER
         || context.nanos() - message.sinceNanos > STUCK_NANOS;
@@ -359,7 +364,7 @@ final class Failures {
       park(sender, message.failure, "the group's policy", _ -> {});
     } else if (message.failure.attempts() - message.earlierAttempts < ATTEMPTS_PER_WORKER) {
       return;
-    } else if (!workerAtFault && mayIsolate(sender)) {
+    } else if ((!workerAtFault || delivery.mayPass()) && mayIsolate(sender)) {
       isolate(sender, message, other);
     } else if (other != 0) {
       context.mark("group.failure_moved");
@@ -474,6 +479,7 @@ final class Failures {
             last.offset(), last.id(), last.subKey(), last.attempts(), it.counted(), last.error()),
         it.replayed,
         delivery.flowAt(it.position).worker,
-        (context.nanos() - it.sinceNanos) / Clock.MILLISECOND);
+        (context.nanos() - it.sinceNanos) / Clock.MILLISECOND,
+        delivery.cursor().passed());
   }
 }

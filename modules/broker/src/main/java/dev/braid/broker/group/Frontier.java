@@ -90,7 +90,7 @@ final class Frontier {
 
   /** Its parents or its slices may have changed. */
   void update(LaneDelivery delivery) {
-    if (delivery.waitingFor.isEmpty() || delivery.awaitsRoom()) {
+    if (delivery.waitingFor.isEmpty() || delivery.hasInheritedInPart()) {
       stopWaiting(delivery);
       active.add(delivery);
     }

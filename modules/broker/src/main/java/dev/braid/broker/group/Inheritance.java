@@ -1,8 +1,11 @@
 package dev.braid.broker.group;
 
 import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Hold;
 import dev.braid.broker.lane.Parking;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.ParkedSubKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +28,7 @@ final class Inheritance {
   /** The sizes of those that did not fit, by parent. */
   private final Map<Long, Long> deferred = new HashMap<>();
 
+  private final List<Hold> holds = new ArrayList<>();
   private long bytes;
   private boolean proposed;
 
@@ -33,7 +37,7 @@ final class Inheritance {
   private long heldBytes;
 
   /** Says whether the parent's list was taken. */
-  boolean add(long parent, List<ParkedSubKey> parked, Parking held) {
+  boolean add(long parent, List<ParkedSubKey> parked, List<Hold> itsHolds, Parking held) {
     if (proposed) {
       return false;
     }
@@ -52,6 +56,7 @@ final class Inheritance {
     // One list always goes, as its parent could hold it.
     if (roomBeside(held) >= 0 || parked.isEmpty() || (held.isEmpty() && lists.size() == 1)) {
       deferred.remove(parent);
+      holds.addAll(itsHolds);
       return true;
     }
     deferred.put(parent, Parking.bytesOf(lists.remove(parent)));
@@ -90,18 +95,34 @@ final class Inheritance {
    * What to commit, once the group has finished every parent, even those that are still awaited.
    */
   Optional<Command.Release> propose(long lane, int group, Set<Long> awaited) {
-    if (proposed || lists.isEmpty() || !areDeferred(awaited)) {
+    return areDeferred(awaited) ? proposeLists(lane, group, awaited) : Optional.empty();
+  }
+
+  /**
+   * What to commit while other parents are unfinished, so that these sub-keys can be released. They
+   * keep their errors, so they may take only their parents' share of the room.
+   */
+  Optional<Command.Release> proposeEarly(LaneInfo lane, int group, Set<Long> awaited) {
+    long share = (long) Parking.MAX_INHERITED_BYTES * lists.size();
+    return bytes > 0 && bytes * lane.parents().size() <= share
+        ? proposeLists(lane.id(), group, awaited)
+        : Optional.empty();
+  }
+
+  private Optional<Command.Release> proposeLists(long lane, int group, Set<Long> awaited) {
+    if (proposed || lists.isEmpty()) {
       return Optional.empty();
     }
     proposed = true;
     List<ParkedSubKey> parked = lists.values().stream().flatMap(List::stream).toList();
     List<Long> partOf = awaited.isEmpty() ? List.of() : List.copyOf(lists.keySet());
-    return Optional.of(new Command.Release(lane, group, parked, partOf));
+    return Optional.of(new Command.Release(lane, group, parked, partOf, List.copyOf(holds)));
   }
 
   void onPartCommitted() {
     proposed = false;
     lists.clear();
+    holds.clear();
     bytes = 0;
     heldCount = -1;
   }

@@ -83,6 +83,7 @@ final class Lag {
     for (SliceSender sender : delivery.senders()) {
       if (delivery.senders().size() > 1
           && (sender instanceof ReplaySender
+              || sender instanceof HeldSender
               || delivery.failures.attemptsOf(sender) > 0
               || (anyIsLive && isBehind(sender)))) {
         owed.put(Subject.of(sender), new Owed(nextOf(sender), delivery.lane.end()));

@@ -56,6 +56,7 @@ final class LaneDelivery {
   /** If so, it is not released until its cursor says so, and has the list. */
   boolean mayInheritParking;
 
+  boolean passProposed;
   long askParentsAt;
   long reslicedAt;
 
@@ -101,7 +102,7 @@ final class LaneDelivery {
     if (!cursor().released()) {
       waitingFor.addAll(lane.info().parents());
       cursor().inheritedFrom().forEach(waitingFor::remove);
-      mayInheritParking = awaitsRoom();
+      mayInheritParking = hasInheritedInPart();
     }
   }
 
@@ -139,7 +140,23 @@ final class LaneDelivery {
    * for it.
    */
   boolean isStuck() {
-    return failures.isAnyStuck() || senders.stream().anyMatch(ReplaySender.class::isInstance);
+    return failures.isAnyStuck()
+        || hasHolds()
+        || senders.stream().anyMatch(ReplaySender.class::isInstance);
+  }
+
+  boolean hasHolds() {
+    return !cursor().holds().isEmpty();
+  }
+
+  /** Whether the lane is sealed, and this node's metadata lets the group pass stuck sub-keys. */
+  boolean mayPass() {
+    return lane.isSealed()
+        && context
+            .metadata()
+            .group(group.topic(), group.name())
+            .filter(GroupInfo::passesStuck)
+            .isPresent();
   }
 
   boolean isReleased() {
@@ -156,11 +173,11 @@ final class LaneDelivery {
 
   /** Dead letters are older than all of the lane's messages, and replaying them makes room. */
   boolean mayReplay() {
-    return hasStarted() && (isReleased() || awaitsRoom());
+    return hasStarted() && (isReleased() || hasInheritedInPart());
   }
 
-  /** Whether its parents are finished, but it has room for only some of their parked sub-keys. */
-  boolean awaitsRoom() {
+  /** Whether it has some parents' parked sub-keys, and waits for the others or for room. */
+  boolean hasInheritedInPart() {
     return cursor() != null && !cursor().inheritedFrom().isEmpty();
   }
 
@@ -174,7 +191,10 @@ final class LaneDelivery {
    * ancestors.
    */
   boolean hasFinished(Range range) {
-    return lane.isSealed() && isReleased() && cursor().hasReached(lane.end(), range);
+    return lane.isSealed()
+        && isReleased()
+        && cursor().hasReached(lane.end(), range)
+        && !cursor().isHeld(range);
   }
 
   /** The offset up to which slices are sent. */
@@ -204,6 +224,9 @@ final class LaneDelivery {
   }
 
   private SliceSender newFlow(Slice slice, boolean inherited) {
+    if (cursor().isHeld(slice.range())) {
+      return new HeldSender(context, this, slice);
+    }
     Double planned = plannedShares.remove(slice.range());
     double share = planned == null ? 1.0 / cursor().slices().size() : planned;
     return deadLetters
@@ -330,7 +353,7 @@ final class LaneDelivery {
       rejoinDoublings = Math.min(rejoinDoublings + 1, MAX_REJOIN_DOUBLINGS);
     }
     joining = List.copyOf(adjacent);
-    stopAt = awaitsRoom() ? joining.getFirst().handled() : lane.end();
+    stopAt = hasInheritedInPart() ? joining.getFirst().handled() : lane.end();
     reslicedAt = context.nanos();
     context.schedule(
         patienceNanos,

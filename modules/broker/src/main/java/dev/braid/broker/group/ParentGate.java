@@ -1,8 +1,14 @@
 package dev.braid.broker.group;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Cursor;
+import dev.braid.broker.lane.Hold;
 import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Ids;
@@ -13,6 +19,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,11 +30,14 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The child's leader asks, and the parent's answers at the moment of the commit. The question is
  * repeated only in case it was lost, or a leader changed; so neither log need remember it.
+ *
+ * <p>A group may choose to pass a parent in which only stuck sub-keys are left. The child then
+ * commits a {@link Hold} for each unfinished range, reads the rest, and goes on asking about those.
  */
 final class ParentGate {
   private static final Logger LOG = LoggerFactory.getLogger(ParentGate.class);
   private static final long ASK_NANOS = 100 * Clock.MILLISECOND;
-  private static final long ASK_FOR_STOPPED_GROUP_NANOS = Clock.SECOND;
+  private static final long ASK_SELDOM_NANOS = Clock.SECOND;
 
   /** Finds a lane's delivery for a group; or null. */
   interface Lookup {
@@ -45,19 +56,53 @@ final class ParentGate {
   }
 
   void ask(LaneDelivery child) {
-    if (child.isReleased() || context.nanos() < child.askParentsAt) {
+    if ((child.isReleased() && !child.hasHolds()) || context.nanos() < child.askParentsAt) {
       return;
     }
-    child.askParentsAt =
-        context.nanos() + (child.members().isLive() ? ASK_NANOS : ASK_FOR_STOPPED_GROUP_NANOS);
-    Range range = child.group.awaitedBy(child.lane.info());
+    boolean urgent = child.members().isLive() && !child.isReleased();
+    child.askParentsAt = context.nanos() + (urgent ? ASK_NANOS : ASK_SELDOM_NANOS);
+    if (child.isReleased()) {
+      child.cursor().holds().stream()
+          .collect(groupingBy(Hold::parent, TreeMap::new, mapping(Hold::range, toList())))
+          .forEach((parent, held) -> ask(child, parent, held));
+      return;
+    }
+    child
+        .inheritance
+        .proposeEarly(child.lane.info(), child.group.id(), child.waitingFor)
+        .ifPresent(release -> commitPart(child, release));
     for (long parent : child.inheritance.worthAsking(child.waitingFor, child.cursor().parking())) {
-      context
-          .node()
-          .peers()
-          .sendToLeader(
-              new PeerMessage.Await(
-                  Ids.logOf(parent), parent, child.group.id(), range, child.lane.id()));
+      ask(child, parent, List.of());
+    }
+  }
+
+  private void ask(LaneDelivery child, long parent, List<Range> held) {
+    Range range = child.group.awaitedBy(child.lane.info());
+    context
+        .node()
+        .peers()
+        .sendToLeader(
+            new PeerMessage.Await(
+                Ids.logOf(parent), parent, child.group.id(), range, child.lane.id(), held));
+  }
+
+  /** At each tick. A lane is passed once all that is left of it is stuck or held. */
+  void passIfStuck(LaneDelivery parent) {
+    if (!parent.mayPass() || parent.cursor().passed() || !parent.cursor().released()) {
+      return;
+    }
+    boolean onlyStuck =
+        parent.senders().stream()
+            .allMatch(
+                it ->
+                    it instanceof HeldSender
+                        || parent.failures.isStuckAlone(it)
+                        || parent.hasFinished(it.range));
+    if (onlyStuck && !parent.hasFinished(Range.ALL) && !parent.passProposed) {
+      parent.passProposed = true;
+      context.mark("group.passed");
+      parent.audit("the children go on without the sub-keys that are stuck");
+      context.proposals().hurry(new Command.Pass(parent.lane.id(), parent.group.id()), _ -> {});
     }
   }
 
@@ -93,16 +138,36 @@ final class ParentGate {
             ? (lost || context.lanes().isGone(question.parent()))
                 && !isGroupDeleted(question.group())
             : parent.hasFinished(question.range());
-    if (finished) {
+    Optional<List<Range>> unfinished =
+        Optional.ofNullable(parent)
+            .filter(it -> it.cursor().passed())
+            .map(it -> it.cursor().unfinishedAt(it.lane.end()));
+    boolean answers = finished || unfinished.filter(it -> isNews(it, question.held())).isPresent();
+    if (answers) {
       long child = question.child();
       List<ParkedSubKey> parked = parent == null ? List.of() : parent.cursor().parking().subKeys();
       var answer =
           new PeerMessage.Finished(
-              Ids.logOf(child), question.parent(), question.group(), child, parked, parent == null);
+              Ids.logOf(child),
+              question.parent(),
+              question.group(),
+              child,
+              parked,
+              parent == null,
+              unfinished);
       context.node().peers().send(from, answer);
     }
     // With no delivery, the log has yet to adopt the group, or has dropped it.
-    return finished || parent == null;
+    return answers || parent == null;
+  }
+
+  private static boolean isNews(List<Range> unfinished, List<Range> held) {
+    return held.isEmpty()
+        || held.stream()
+            .anyMatch(
+                range ->
+                    unfinished.stream()
+                        .noneMatch(it -> it.start() <= range.start() && range.end() <= it.end()));
   }
 
   /**
@@ -118,22 +183,54 @@ final class ParentGate {
    * What the parent's log has committed stays true, so delivery need not wait for this log to
    * record it; unless sub-keys are parked, which workers must be told with their grants. A retired
    * parent may have passed some to a later leader of this log, so only a commit shows that it had
-   * none.
+   * none. And a passed parent's earlier answer, with holds, may yet reach such a leader.
    */
   void onFinished(LaneDelivery child, PeerMessage.Finished finished) {
     if (!child.waitingFor.contains(finished.parent())) {
+      narrowHolds(child, finished);
       return;
     }
+    List<Hold> holds =
+        new Hold(finished.parent(), child.lane.info().range())
+            .within(finished.unfinished().orElse(List.of()))
+            .toList();
     List<ParkedSubKey> parked =
-        new Parking(finished.parked(), false).within(child.lane.info().range());
-    if (child.inheritance.add(finished.parent(), parked, child.cursor().parking())) {
+        new Parking(finished.parked(), false)
+            .within(child.lane.info().range()).stream()
+                .filter(it -> !Cursor.covers(holds, it))
+                .toList();
+    if (child.inheritance.add(finished.parent(), parked, holds, child.cursor().parking())) {
       child.waitingFor.remove(finished.parent());
     }
-    child.mayInheritParking |= finished.retired() || !parked.isEmpty();
+    child.mayInheritParking |=
+        finished.retired() || finished.unfinished().isPresent() || !parked.isEmpty();
     child
         .inheritance
         .propose(finished.child(), finished.group(), child.waitingFor)
         .ifPresent(release -> commit(child, release));
+  }
+
+  /** The next question follows at once, so that the parent's leader has one to answer. */
+  private void narrowHolds(LaneDelivery child, PeerMessage.Finished finished) {
+    if (isHeldFor(child, finished.parent())) {
+      var narrow =
+          new Command.NarrowHolds(
+              finished.child(),
+              finished.group(),
+              finished.parent(),
+              finished.unfinished().orElse(List.of()),
+              finished.parked());
+      context.proposals().hurry(narrow, _ -> child.askParentsAt = context.nanos());
+    }
+  }
+
+  private static boolean isHeldFor(LaneDelivery child, long parent) {
+    return child.cursor().holds().stream().anyMatch(it -> it.parent() == parent);
+  }
+
+  private static boolean hasInherited(LaneDelivery child, long parent) {
+    return (child.cursor().released() || child.cursor().inheritedFrom().contains(parent))
+        && !isHeldFor(child, parent);
   }
 
   private void commit(LaneDelivery child, Command.Release release) {
@@ -149,8 +246,19 @@ final class ParentGate {
               + " enough of the sub-keys that are listed in that lane have been released",
           child.group.name(),
           child.lane.id());
-      context.proposals().hurry(release, _ -> child.inheritance.onPartCommitted());
+      commitPart(child, release);
     }
+  }
+
+  private void commitPart(LaneDelivery child, Command.Release release) {
+    context
+        .proposals()
+        .hurry(
+            release,
+            _ -> {
+              child.inheritance.onPartCommitted();
+              child.askParentsAt = context.nanos(); // Answers that came meanwhile were dropped.
+            });
   }
 
   /** Tells a parent that it may be retired, once its child no longer needs to ask it. */
@@ -158,7 +266,7 @@ final class ParentGate {
     LaneDelivery child = feeds.of(question.child(), question.group());
     if (child == null
         ? context.lanes().isGone(question.child())
-        : child.cursor().released() || child.cursor().inheritedFrom().contains(question.parent())) {
+        : hasInherited(child, question.parent())) {
       long parent = question.parent();
       context
           .node()

@@ -30,7 +30,7 @@ import java.util.Optional;
  * answer only statuses that came while this node was known to lead, and a new leader waits out a
  * whole lease; so a deposed leader cannot keep a second worker going.
  */
-sealed class SliceSender permits ReplaySender {
+sealed class SliceSender permits ReplaySender, HeldSender {
   /** A day. More makes no difference to any decision, and sums of it cannot overflow. */
   private static final long MOST_WORK_NANOS = 86_400 * Clock.SECOND;
 

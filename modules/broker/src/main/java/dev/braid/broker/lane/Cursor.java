@@ -7,20 +7,25 @@ import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * One group's committed place in one lane.
  *
- * @param released whether the group has finished the lane's parents
+ * @param released whether the group has finished or passed the lane's parents
  * @param sinceMillis messages that are older than this are skipped
  * @param slices in range order; they cover the lane
- * @param inheritedFrom the parents whose parked sub-keys it has taken, while it waits for room for
- *     the others'
+ * @param inheritedFrom the parents whose parked sub-keys it has taken, while it waits for the
+ *     others, or for room for theirs
+ * @param passed whether the lane's children may read each position as soon as it is finished here
+ * @param holds no slice is partly in one
  */
 public record Cursor(
     int group,
@@ -28,7 +33,9 @@ public record Cursor(
     long sinceMillis,
     List<Slice> slices,
     Parking parking,
-    @Since(3) List<Long> inheritedFrom) {
+    @Since(3) List<Long> inheritedFrom,
+    @Since(4) boolean passed,
+    @Since(4) List<Hold> holds) {
   /** Everything below this has been handled, or is in the dead-letter topic. */
   public long offset() {
     return LongStream.concat(
@@ -54,6 +61,34 @@ public record Cursor(
             .allMatch(slice -> slice.offset() >= offset || !slice.range().overlaps(range));
   }
 
+  /** The ranges that are held, or have not reached an offset. They are in order, and apart. */
+  public List<Range> unfinishedAt(long offset) {
+    List<Range> parts = new ArrayList<>(holds.stream().map(Hold::range).toList());
+    slices.stream().filter(it -> it.offset() < offset).forEach(it -> parts.add(it.range()));
+    parking.unsettledAt(offset).forEach(it -> parts.add(Range.only(it.subKey().position())));
+    parts.sort(Comparator.comparingLong(Range::start));
+    List<Range> apart = new ArrayList<>();
+    for (Range part : parts) {
+      Range last =
+          apart.isEmpty() || apart.getLast().end() < part.start() ? part : apart.removeLast();
+      apart.add(new Range(last.start(), Math.max(last.end(), part.end())));
+    }
+    return apart;
+  }
+
+  /** Whether any of the range is held. */
+  public boolean isHeld(Range range) {
+    return !holds.isEmpty() && overlaps(holds, range);
+  }
+
+  private static boolean overlaps(List<Hold> holds, Range range) {
+    return holds.stream().anyMatch(it -> it.range().overlaps(range));
+  }
+
+  public static boolean covers(List<Hold> holds, ParkedSubKey parked) {
+    return !holds.isEmpty() && overlaps(holds, Range.only(parked.subKey().position()));
+  }
+
   /**
    * Workers may hold its slices already, with no word of the parked sub-keys. Only a replay has
    * been sent anything, and it keeps its grant. So new grants need not wait for leases.
@@ -62,24 +97,70 @@ public record Cursor(
     if (released || !Collections.disjoint(inheritedFrom, command.partOf())) {
       return this;
     }
-    List<Slice> next = new ArrayList<>(slices);
-    if (!command.parked().isEmpty()) {
-      next.replaceAll(
-          it ->
-              parking.replayingIn(it.range()).isPresent()
-                  ? it
-                  : new Slice(newGrant.getAsLong(), it.range(), it.offset(), it.worker()));
+    boolean regrants = !command.parked().isEmpty() || !command.holds().isEmpty();
+    boolean whole = command.partOf().isEmpty();
+    return new Cursor(
+        group,
+        whole,
+        sinceMillis,
+        regrant(it -> regrants && parking.replayingIn(it).isEmpty(), command.holds(), newGrant),
+        parking.inheriting(command.parked(), offset()),
+        whole
+            ? List.of()
+            : Stream.concat(inheritedFrom.stream(), command.partOf().stream()).toList(),
+        passed,
+        Stream.concat(holds.stream(), command.holds().stream()).toList());
+  }
+
+  Cursor pass() {
+    return new Cursor(
+        group, released, sinceMillis, slices, parking, inheritedFrom, released, holds);
+  }
+
+  /** A held slice has been sent nothing, so it is still at the offset where the cursor began. */
+  Cursor narrow(Command.NarrowHolds command, LongSupplier newGrant) {
+    List<Hold> old = holds.stream().filter(it -> it.parent() == command.parent()).toList();
+    List<Hold> kept = old.stream().flatMap(it -> it.within(command.unfinished())).toList();
+    if (kept.equals(old)) {
+      return this;
     }
-    Parking inherited = parking.inheriting(command.parked(), offset());
-    return command.partOf().isEmpty()
-        ? new Cursor(group, true, sinceMillis, next, inherited, List.of())
-        : new Cursor(
-            group,
-            false,
-            sinceMillis,
-            next,
-            inherited,
-            Stream.concat(inheritedFrom.stream(), command.partOf().stream()).toList());
+    List<ParkedSubKey> freed =
+        command.parked().stream().filter(it -> covers(old, it) && !covers(kept, it)).toList();
+    return new Cursor(
+        group,
+        released,
+        sinceMillis,
+        regrant(range -> overlaps(old, range), kept, newGrant),
+        parking.inheriting(freed, offset()),
+        inheritedFrom,
+        passed,
+        Stream.concat(holds.stream().filter(it -> !old.contains(it)), kept.stream()).toList());
+  }
+
+  /** Gives new grants to the slices that pass a test, and cuts them where holds begin and end. */
+  private List<Slice> regrant(Predicate<Range> test, List<Hold> cuts, LongSupplier newGrant) {
+    List<Slice> next = new ArrayList<>();
+    for (Slice slice : slices) {
+      if (!test.test(slice.range())) {
+        next.add(slice);
+        continue;
+      }
+      TreeSet<Long> ends = new TreeSet<>(List.of(slice.range().end()));
+      cuts.forEach(it -> ends.addAll(List.of(it.range().start(), it.range().end())));
+      long start = slice.range().start();
+      for (long end : ends.subSet(start, false, slice.range().end(), true)) {
+        Range piece = new Range(start, end);
+        long worker = overlaps(cuts, piece) ? 0 : slice.worker();
+        next.add(new Slice(newGrant.getAsLong(), piece, slice.offset(), worker));
+        start = end;
+      }
+    }
+    return next;
+  }
+
+  private Cursor with(List<Slice> nextSlices, Parking nextParking) {
+    return new Cursor(
+        group, released, sinceMillis, nextSlices, nextParking, inheritedFrom, passed, holds);
   }
 
   /** No sub-key is released here once it has been passed on to a child. */
@@ -91,13 +172,7 @@ public record Cursor(
         || (command.change() instanceof Parking.Release release && isPassedOn.test(release.id()))) {
       return this;
     }
-    return new Cursor(
-        group,
-        released,
-        sinceMillis,
-        resliced.slices,
-        parking.apply(command.change(), newId),
-        inheritedFrom);
+    return with(resliced.slices, parking.apply(command.change(), newId));
   }
 
   Cursor advance(long grant, long offset) {
@@ -107,7 +182,7 @@ public record Cursor(
             slice.grant() == grant && offset > slice.offset()
                 ? new Slice(grant, slice.range(), offset, slice.worker())
                 : slice);
-    return new Cursor(group, released, sinceMillis, next, parking, inheritedFrom);
+    return with(next, parking);
   }
 
   /** Unchanged, if the grants are not those of adjacent slices. */
@@ -127,6 +202,6 @@ public record Cursor(
         slice ->
             old.add(
                 new Slice(newGrant.getAsLong(), slice.range(), slice.offset(), slice.worker())));
-    return new Cursor(group, released, sinceMillis, next, parking, inheritedFrom);
+    return with(next, parking);
   }
 }

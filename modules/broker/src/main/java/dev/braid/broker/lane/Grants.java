@@ -38,7 +38,9 @@ final class Grants {
                 .map(reader -> new Slice(next(), reader.range(), offset, reader.worker()))
                 .toList();
         lane.cursors.put(
-            group.id(), new Cursor(group.id(), released, since, slices, Parking.NONE, List.of()));
+            group.id(),
+            new Cursor(
+                group.id(), released, since, slices, Parking.NONE, List.of(), false, List.of()));
       }
     }
   }

@@ -114,9 +114,11 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
 
   /** Whether every dead letter of a range below an offset is acknowledged, and no replay is due. */
   boolean isSettledAt(long offset, Range range) {
-    return subKeys.stream()
-        .filter(it -> it.state() != State.PARKED || it.offset() < offset)
-        .noneMatch(it -> range.contains(it.subKey().position()));
+    return unsettledAt(offset).noneMatch(it -> range.contains(it.subKey().position()));
+  }
+
+  Stream<ParkedSubKey> unsettledAt(long offset) {
+    return subKeys.stream().filter(it -> it.state() != State.PARKED || it.offset() < offset);
   }
 
   Parking apply(Change change, LongSupplier newId) {

@@ -131,6 +131,25 @@ final class GroupCommand {
   }
 
   @Command(
+      description = {
+        "Lets a group go on past its stuck sub-keys, now and later. Nothing is skipped.",
+        "Only those sub-keys wait, in order. Otherwise all of a sealed lane's children wait for"
+            + " them."
+      })
+  void pass(
+      @Parameters(paramLabel = "TOPIC") String topic,
+      @Parameters(paramLabel = "GROUP") String group,
+      @Option(names = "--off", description = "Passes no more lanes. Those passed so far stay so.")
+          boolean off,
+      @Mixin ClusterOptions cluster) {
+    cluster.change(
+        admin -> admin.passStuck(topic, group, !off),
+        off
+            ? group + " now finishes each lane before it reads the children."
+            : group + " now goes on past stuck sub-keys. They wait, and nothing is skipped.");
+  }
+
+  @Command(
       name = "dead-letter",
       description = {
         "Sends a message that the group is stuck on to its dead-letter topic.",

@@ -208,8 +208,8 @@ final class Gauges {
     gauge(
         "group.parent.stuck.messages",
         tags,
-        stuck(inParents).count(),
-        "Those that are in sealed lanes.");
+        stuck(inParents).filter(it -> !it.passed()).count(),
+        "Those that hold up the children of sealed lanes.");
     gauge("group.parked.sub.keys", tags, parked, "Sub-keys that go to the dead-letter topic.");
     stuck(all)
         .sorted(Comparator.comparingLong(OfStuck::millis).reversed())

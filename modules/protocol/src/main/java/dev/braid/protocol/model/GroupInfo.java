@@ -8,6 +8,9 @@ import java.util.Optional;
  *
  * @param firstId the ID that it was created with. A seek keeps it, and a delete ends it
  * @param owner as a {@linkplain TopicInfo topic's}
+ * @param passesStuck whether a sealed lane's children go on without its stuck sub-keys. It is off
+ *     because parents first is a promise. Turn it on for a group whose sub-keys do not depend on
+ *     each other, so that one failing message stops no other. See journal/passing.md
  */
 public record GroupInfo(
     int id,
@@ -17,7 +20,8 @@ public record GroupInfo(
     Optional<DeadLetterPolicy> deadLetters,
     RetentionHold hold,
     @Since(3) int firstId,
-    @Since(4) String owner) {
+    @Since(4) String owner,
+    @Since(4) boolean passesStuck) {
   public GroupInfo {
     firstId = firstId == 0 ? id : firstId;
   }
@@ -29,7 +33,7 @@ public record GroupInfo(
       GroupSettings settings,
       Optional<DeadLetterPolicy> deadLetters,
       RetentionHold hold) {
-    this(id, topic, name, settings, deadLetters, hold, id, "");
+    this(id, topic, name, settings, deadLetters, hold, id, "", false);
   }
 
   public GroupInfo(int id, int topic, String name, GroupSettings settings) {
@@ -37,11 +41,17 @@ public record GroupInfo(
   }
 
   public GroupInfo withDeadLetters(DeadLetterPolicy policy) {
-    return new GroupInfo(id, topic, name, settings, Optional.of(policy), hold, firstId, owner);
+    return new GroupInfo(
+        id, topic, name, settings, Optional.of(policy), hold, firstId, owner, passesStuck);
   }
 
   public GroupInfo withOwner(String principal) {
-    return new GroupInfo(id, topic, name, settings, deadLetters, hold, firstId, principal);
+    return new GroupInfo(
+        id, topic, name, settings, deadLetters, hold, firstId, principal, passesStuck);
+  }
+
+  public GroupInfo withPassesStuck(boolean value) {
+    return new GroupInfo(id, topic, name, settings, deadLetters, hold, firstId, owner, value);
   }
 
   public GroupInfo withHold(long maxLagMillis, boolean overtaken) {
@@ -53,7 +63,8 @@ public record GroupInfo(
         deadLetters,
         new RetentionHold(maxLagMillis, overtaken),
         firstId,
-        owner);
+        owner,
+        passesStuck);
   }
 
   /** The part of each parent that the group must finish before it reads this child. */

@@ -136,8 +136,14 @@ public record NodeReport(
    * @param failure with the counted attempts of all workers together
    * @param replayed whether it is a dead letter, whose offset is its number
    * @param millis how long this leader has known of it
+   * @param passed whether its lane's children go on without it
    */
-  public record OfStuck(Failure failure, boolean replayed, long worker, long millis) {}
+  public record OfStuck(
+      Failure failure, boolean replayed, long worker, long millis, boolean passed) {
+    public OfStuck(Failure failure, boolean replayed, long worker, long millis) {
+      this(failure, replayed, worker, millis, false);
+    }
+  }
 
   /** One slice. Its {@code worker} is 0 if it has none. */
   public record OfSlice(Range range, long offset, long worker) {}

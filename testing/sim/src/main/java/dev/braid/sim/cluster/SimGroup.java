@@ -21,6 +21,7 @@ public final class SimGroup {
 
   private final Leases leases = new Leases();
   private GroupHistory handled;
+  private boolean mayPass;
 
   SimGroup(String topic, String name, GroupSettings settings, History history, Calls calls) {
     this.topic = topic;
@@ -63,6 +64,11 @@ public final class SimGroup {
     handled.maySkip(id);
   }
 
+  /** Excuses it from promise 3, since it passes stuck sub-keys. Promise 2 is still checked. */
+  public void mayPass() {
+    mayPass = true;
+  }
+
   /** Starts its history afresh, so that after a seek it is owed everything again, in order. */
   public void forget() {
     handled = new GroupHistory(topic, name, settings.strict());
@@ -88,7 +94,9 @@ public final class SimGroup {
   }
 
   void requireParentsFirst(Lineage lineage) {
-    handled.requireParentsFirst(lineage);
+    if (!mayPass) {
+      handled.requireParentsFirst(lineage);
+    }
   }
 
   Sent onHandled(Delivery delivery) {

@@ -70,6 +70,10 @@ final class Billing {
         .call(
             new Operation.SetDeadLetters(Orders.TOPIC, GROUP, DEAD_LETTERS, attempts),
             Result.Done.class);
+    if (dice.chance(0.3)) {
+      group.mayPass();
+      cluster.admin().call(new Operation.PassStuck(Orders.TOPIC, GROUP, true), Result.Done.class);
+    }
     workers.form(group, this::configure);
   }
 

@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.worker.HandlerLimits;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.wire.Operation;
@@ -86,7 +85,6 @@ class FullBufferTest {
   /** At most 32 messages of a lane are isolated. */
   @ParameterizedTest(name = "beside {0} failing")
   @ValueSource(ints = {31, 32})
-  @KnownBug(value = "unisolated-message-takes-the-buffer", cases = "32")
   void oneThatTakesTheWholeBufferDelaysNoOtherLane(int failing) {
     Shop shop = Shop.byHand(3, 2);
     var limits = new HandlerLimits(1, 1, SimWorker.HANDLER_TIMEOUT_NANOS, 512 << 10);

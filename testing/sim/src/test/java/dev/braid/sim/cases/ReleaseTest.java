@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Position;
@@ -47,10 +46,10 @@ class ReleaseTest {
   }
 
   @Test
-  void aReleaseThatMustWaitForAMergesOtherParentSaysSo() {
+  void aReleaseInAParentThatTheGroupHasLeftNamesTheChild() {
     Merge merge = mergeBesideAnUnfinishedLane();
 
-    assertThat(release(merge.parent))
+    assertThat(release(merge.parent, shop.cursorOf(merge.child)))
         .asString()
         .contains("Release it again in lane " + merge.child.id());
     ledger.workers.forEach(worker -> worker.setPaused(false));
@@ -61,11 +60,13 @@ class ReleaseTest {
   }
 
   @Test
-  @KnownBug("release-after-a-merge")
   void aSubKeyCanBeReleasedWhereItIsListed() {
     Merge merge = mergeBesideAnUnfinishedLane();
 
-    assertThat(release(merge.parent)).isEqualTo(new Result.Done());
+    assertThat(List.of(merge.parent, merge.child))
+        .filteredOn(lane -> !shop.cursorOf(lane).parked().isEmpty())
+        .map(this::release)
+        .containsExactly(new Result.Done());
     ledger.workers.forEach(worker -> worker.setPaused(false));
     shop.run(3);
     assertThat(merge.order).allMatch(ledger::hasHandled);
@@ -120,7 +121,10 @@ class ReleaseTest {
   }
 
   private Result release(LaneInfo lane) {
-    NodeReport.OfCursor cursor = shop.cursorOf(lane);
+    return release(lane, shop.cursorOf(lane));
+  }
+
+  private Result release(LaneInfo lane, NodeReport.OfCursor cursor) {
     return shop.admin.call(
         new Operation.ReleaseSubKey(lane.id(), cursor.group(), cursor.parked().getFirst().id(), 0));
   }

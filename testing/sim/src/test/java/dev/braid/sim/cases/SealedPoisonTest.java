@@ -88,6 +88,26 @@ class SealedPoisonTest {
     assertThat(others.sends().stream().filter(it -> !ledger.hasHandled(it)).count()).isZero();
   }
 
+  /** Once the children's messages succeed, it is believed. */
+  @Test
+  void aLoneWorkerDeadLettersARunOfThemIfItsGroupPasses() {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.ledger(1, MILLISECOND);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "orders.dead", 2), Result.Done.class);
+    shop.admin.call(new Operation.PassStuck(Shop.TOPIC, "ledger", true), Result.Done.class);
+    ledger.rejectOn(delivery -> delivery.message().key().equals("buggy"));
+    for (int i = 0; i < 40; i++) {
+      shop.producers.getFirst().send("buggy", "order" + i);
+    }
+    shop.run(0.1);
+
+    shop.admin.split(shop.startingLanes.getFirst().id(), 2);
+    shop.everyone().at(50);
+
+    shop.cluster.await("all are parked", () -> shop.marks("group.parked") == 40);
+  }
+
   /** Their workers fail all that they are given. */
   @ParameterizedTest(name = "{0} workers")
   @ValueSource(ints = {1, 3})

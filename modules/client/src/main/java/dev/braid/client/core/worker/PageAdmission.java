@@ -71,8 +71,7 @@ final class PageAdmission {
   private boolean wouldBackOffAlone(HeldSlice slice, Page page) {
     return page.items().length > bufferBytes
         && slice.pages.received() == slice.handled()
-        && slice.isRetrying()
-        && slice.isIsolated();
+        && slice.isRetrying();
   }
 
   /** At each tick. Makes room for the page that has waited longest, and asks for those that fit. */

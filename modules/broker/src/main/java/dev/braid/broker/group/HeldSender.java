@@ -1,0 +1,22 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.lane.Hold;
+import dev.braid.broker.lane.Slice;
+import dev.braid.broker.lead.LeaderContext;
+
+/**
+ * The sender of a slice in a {@link Hold}. It has no worker, and is replaced when the hold ends.
+ */
+final class HeldSender extends SliceSender {
+  HeldSender(LeaderContext context, LaneDelivery delivery, Slice slice) {
+    super(context, delivery, slice, 0, false);
+  }
+
+  @Override
+  long workNanos() {
+    return 0;
+  }
+
+  @Override
+  void pump() {}
+}

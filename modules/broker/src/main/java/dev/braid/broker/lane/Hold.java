@@ -1,0 +1,16 @@
+package dev.braid.broker.lane;
+
+import dev.braid.protocol.model.Range;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A range of a lane that its group may not read yet, having left it unfinished in a parent that it
+ * has passed.
+ */
+public record Hold(long parent, Range range) {
+  /** The parts of it that lie in these ranges. */
+  public Stream<Hold> within(List<Range> ranges) {
+    return ranges.stream().filter(range::overlaps).map(it -> new Hold(parent, range.intersect(it)));
+  }
+}
