@@ -94,3 +94,4 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [An hour of chaos](chaos.md)
 - [A fresh machine](fresh-machine.md): every command in the docs, as a newcomer would run it
 - [The independent audit](audit.md), and [changes to fault tests](test-changes.md)
+- [Tests of real processes on a busy machine](steady-ci.md)

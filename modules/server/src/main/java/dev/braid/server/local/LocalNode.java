@@ -127,14 +127,17 @@ public final class LocalNode {
     }
   }
 
-  /** SIGSTOP. */
+  /**
+   * SIGSTOP. The signal goes to one thread, and the others run on until that one gets a core. So
+   * this waits until the process has stopped.
+   */
   public void pause() {
-    signal("STOP");
+    signal("kill -STOP $0 && while ps -o state= -p $0 | grep -q '^[^TtZ]'; do :; done");
   }
 
   /** SIGCONT. */
   public void resume() {
-    signal("CONT");
+    signal("kill -CONT $0");
   }
 
   /** Kills it, and deletes its data. */
@@ -175,13 +178,13 @@ public final class LocalNode {
     }
   }
 
-  private void signal(String name) {
+  private void signal(String script) {
     long pid =
         process().orElseThrow(() -> new IllegalStateException("node " + id + " is down")).pid();
     try {
-      Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start();
+      Process kill = new ProcessBuilder("sh", "-c", script, Long.toString(pid)).start();
       if (kill.onExit().join().exitValue() != 0) {
-        throw new IOException("could not send SIG" + name + " to node " + id);
+        throw new IOException("could not signal node " + id);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
