@@ -30,11 +30,19 @@ The bodies of `Appends` and `Acks` are frozen. Versions for their flags would ne
 
 `NextRelease` adds a component to twelve records, a constant and a member. A patch file would break with each edit nearby. So it finds records by name, keeps their old constructors, and compiles only those files, and the ones that hold the format's number.
 
-`RollingUpgradeIT` restarts three nodes seven times, with a split and a merge after each. In its first whole run, on a shared machine with a load average of 60, it checked 323,184 writes, and the longest waited 812 ms. It prints that wait, and does not assert it.
+`RollingUpgradeIT` restarts three nodes seven times, with a split and a merge after each. In its first whole run, on a shared machine with a load average of 60, it checked 323,184 writes, and the longest waited 812 ms. In its second, 1,397 ms. It prints that wait, and does not assert it.
 
 The first version took a tunnel's or a relay's word for its client's format, and an unknown one would have stopped the node. `AgreedVersionTest` covers that.
 
-Not tested: crashes and cuts in a cluster of two releases. The simulator runs one release at a time.
+These were run once, and are not in CI:
+
+| trial | result |
+| --- | --- |
+| 60 seeds of the simulator, on a release with format 5 | none failed |
+| 120 seeds in which that release founds in format 4, and its controller raises the format amid the faults. It proposed that 108 times | none failed, and no checkpoint was in an earlier format than its entries |
+| 12 kills of real nodes in turn, each at the first yes of `can-stop`'s check after the last restart | writes to every lane were saved within 0.6 s of each kill |
+
+Not tested: cuts and disk faults in a cluster of two releases. The simulator runs one release at a time.
 
 ## The Java types
 

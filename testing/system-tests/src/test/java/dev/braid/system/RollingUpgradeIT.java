@@ -12,6 +12,7 @@ import dev.braid.protocol.codec.FrameCodec;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
@@ -111,6 +112,9 @@ class RollingUpgradeIT {
             assertThat(server(2, THIS_RELEASE, 1)).contains("is in format " + NextRelease.FORMAT));
     roll(3, next.jvmFlags(), this::assertThatAnOldNodeCannotJoin);
     load.check();
+    assertThat(cluster.admin.cluster().seals())
+        .extracting(Seal::kind)
+        .contains(Seal.Kind.SPLIT, Seal.Kind.MERGE);
     System.out.println(load.summary());
   }
 
@@ -125,7 +129,11 @@ class RollingUpgradeIT {
   private void roll(int id, List<String> release, Runnable whileDown) {
     braid(0, THIS_RELEASE, "node can-stop --wait 90s " + id);
     LocalNode node = cluster.processes.node(id);
-    node.stop();
+    if (id == 2) {
+      node.kill(); // So that each release also opens what the other left in a crash.
+    } else {
+      node.stop();
+    }
     whileDown.run();
     releases.put(id, release);
     node.start();
