@@ -77,8 +77,8 @@ final class PendingSend extends Send implements Runnable {
     if (!isRetriable()) {
       producer.onStuck(this, reason);
     }
-    future.completeExceptionally(
-        new SendException(id(), outcome(), reason, isRetriable() ? retry() : null));
+    Callbacks.fail(
+        future, new SendException(id(), outcome(), reason, isRetriable() ? retry() : null));
   }
 
   @Override

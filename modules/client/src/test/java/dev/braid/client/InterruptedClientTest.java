@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Message;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** Calls that would wait for an hour, on a node that never answers. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class InterruptedAdminTest {
+class InterruptedClientTest {
   private ServerSocket mute;
   private Braid braid;
 
@@ -51,6 +54,26 @@ class InterruptedAdminTest {
     Thread.currentThread().interrupt();
     assertThatThrownBy(() -> braid.admin().deleteTopic("pay")).hasMessageContaining("before");
     assertThat(Thread.interrupted()).isTrue();
+  }
+
+  @Test
+  void anInterruptThatACallbackLeavesBehindDoesNotReachTheNext() throws Exception {
+    Producer producer =
+        braid.producer("pay", ProducerOptions.DEFAULT.withDeadline(Duration.ofHours(1)));
+    BlockingQueue<Boolean> interrupted = new LinkedBlockingQueue<>();
+    for (int i = 0; i < 2; i++) {
+      var unused =
+          producer
+              .send(Message.of("shop", "order", new byte[1]))
+              .whenComplete(
+                  (id, failure) -> {
+                    interrupted.add(Thread.currentThread().isInterrupted());
+                    Thread.currentThread().interrupt();
+                  });
+    }
+    producer.abort();
+
+    assertThat(List.of(interrupted.take(), interrupted.take())).containsOnly(false);
   }
 
   private void interrupt(ThrowingCallable call) throws Exception {
