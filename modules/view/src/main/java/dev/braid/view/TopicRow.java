@@ -10,6 +10,7 @@ import java.util.List;
  * One topic. Its {@code retentionBytes} and {@code quotaBytes} are null if it has no such limit.
  *
  * @param partial whether some of its lanes were not reported, so that there may be more messages
+ * @param owner null if it has none
  */
 public record TopicRow(
     String name,
@@ -22,7 +23,8 @@ public record TopicRow(
     Long retentionBytes,
     Long quotaBytes,
     boolean splitting,
-    List<String> groups) {
+    List<String> groups,
+    String owner) {
 
   public static TopicRow of(Snapshot now, TopicInfo topic) {
     List<OfLane> lanes =
@@ -39,7 +41,8 @@ public record TopicRow(
         limit(settings.retentionBytes()),
         limit(settings.quotaBytes()),
         settings.splitting(),
-        now.groupsOf(topic).map(GroupInfo::name).toList());
+        now.groupsOf(topic).map(GroupInfo::name).toList(),
+        topic.owner().isEmpty() ? null : topic.owner());
   }
 
   private static Long limit(long bytes) {
@@ -51,17 +54,19 @@ public record TopicRow(
   }
 
   public static String table(List<TopicRow> topics) {
-    return new Table<>(topics)
-        .left("TOPIC", TopicRow::name)
-        .right("LANES", TopicRow::openLanes)
-        .right("AT FIRST", TopicRow::startingLanes)
-        .right("MESSAGES", row -> Units.number(row.messages) + (row.partial ? " or more" : ""))
-        .right("MSG/S", row -> Units.number(row.messagesPerSecond))
-        .left("RETENTION", TopicRow::retention)
-        .left("QUOTA", row -> row.quotaBytes == null ? null : Units.bytes(row.quotaBytes))
-        .left("SPLITTING", row -> row.splitting ? "on" : "off")
-        .left("GROUPS", TopicRow::groups)
-        .toString();
+    Table<TopicRow> table =
+        new Table<>(topics)
+            .left("TOPIC", TopicRow::name)
+            .right("LANES", TopicRow::openLanes)
+            .right("AT FIRST", TopicRow::startingLanes)
+            .right("MESSAGES", row -> Units.number(row.messages) + (row.partial ? " or more" : ""))
+            .right("MSG/S", row -> Units.number(row.messagesPerSecond))
+            .left("RETENTION", TopicRow::retention)
+            .left("QUOTA", row -> row.quotaBytes == null ? null : Units.bytes(row.quotaBytes))
+            .left("SPLITTING", row -> row.splitting ? "on" : "off")
+            .left("GROUPS", TopicRow::groups);
+    boolean anyIsOwned = topics.stream().anyMatch(row -> row.owner != null);
+    return (anyIsOwned ? table.left("OWNER", TopicRow::owner) : table).toString();
   }
 
   private String retention() {

@@ -53,7 +53,7 @@ class RotationIT {
         copyIdentity(next.resolve(home), live.resolve(home));
       }
       nodes.forEach(it -> awaitOnEveryPort(it, next.resolve("node-" + it.id()), newcomer));
-      load.split("merchant-1");
+      load.awaitProgress();
 
       trust(live, onlyNew);
       Wait.until(() -> assertThat(nodes).noneMatch(it -> welcomes(it, former)));

@@ -26,7 +26,7 @@ final class Allowance {
   boolean spend(int bytes, long now) {
     offeredBytes += bytes;
     fill(now);
-    isShut = balance < (isShut ? SHUT_SECONDS * perSecond : 0);
+    isShut = balance <= (isShut ? SHUT_SECONDS * perSecond : 0);
     balance -= isShut ? 0 : bytes;
     return !isShut;
   }
