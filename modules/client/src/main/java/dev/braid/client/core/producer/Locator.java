@@ -11,8 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Asks who leads a log. Its replicas know first, but all of a large cluster's producers would swamp
- * them; and any node knows, unless the controller is down.
+ * Asks who leads a log. Its replicas know first, and are all that know if the leader was the
+ * controller too. But a large cluster's producers would swamp them, so those ask their relays.
  */
 final class Locator {
   private static final int FEW_NODES = 8;
@@ -53,7 +53,7 @@ final class Locator {
     outbox.questions++;
     if (router.relays() && question >= QUESTIONS_OF_ANY_NODE && question % 2 == 0) {
       askAsANewHome(leaders.another(log), log);
-    } else if (links.nodes().size() <= FEW_NODES) {
+    } else if (!router.relays() || links.nodes().size() <= FEW_NODES) {
       ask(log, question, question % 4 != 0);
     } else {
       boolean overdue =
