@@ -27,7 +27,7 @@ final class SplitNews {
 
   private static final int MOST_SPLITS = 4;
 
-  private record Split(long number, int topic, long heardAt, byte[] frame) {}
+  private record Split(long number, int topic, long heardAt, List<Long> children, byte[] frame) {}
 
   private final NodeContext node;
   private final ArrayDeque<Split> splits = new ArrayDeque<>();
@@ -48,7 +48,9 @@ final class SplitNews {
         && seal.children().stream().anyMatch(it -> it.range().isWithinOneKey())
         && node.metadata().lineage().lists(seal.children().getFirst())) {
       int topic = seal.children().getFirst().topic();
-      splits.add(new Split(++latest, topic, node.nanos(), Reply.CODEC.encode(newsOf(seal))));
+      List<Long> children = seal.children().stream().map(LaneInfo::id).toList();
+      splits.add(
+          new Split(++latest, topic, node.nanos(), children, Reply.CODEC.encode(newsOf(seal))));
       if (splits.size() > MOST_SPLITS) {
         splits.remove();
       }
@@ -71,12 +73,13 @@ final class SplitNews {
     return new Reply.Moved(List.of(parent), 0, children);
   }
 
-  /** The frames for a producer of that topic, of the splits after that number. */
-  List<byte[]> drawFor(int topic, long after) {
+  /** The frames of the splits after that number, for a producer that has sent to that lane. */
+  List<byte[]> drawFor(int topic, long lane, long after) {
     int nodes = Math.clamp(node.metadata().nodes().size(), 1, MOST_NODES);
     return splits.stream()
         .filter(
             it -> it.number > after && it.topic == topic && node.nanos() - it.heardAt < FRESH_NANOS)
+        .filter(it -> !it.children.contains(lane))
         .filter(_ -> node.host().random().nextInt(nodes) < TELLERS)
         .map(Split::frame)
         .toList();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -152,8 +153,27 @@ public sealed class Codec<T> permits FrameCodec {
       return new Form((out, value) -> out.bytes((ByteSlice) value), ByteReader::slice);
     } else if (raw.isEnum()) {
       return enumOf(raw);
+    } else if (raw.isAnnotationPresent(Repeated.class)) {
+      return remembering(recordOf(raw));
     }
     return raw.isRecord() ? recordOf(raw) : unionOf(raw);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing would cost nearly as much as encoding.
+  private static Form remembering(Form form) {
+    AtomicReference<Map.Entry<Object, byte[]>> last = new AtomicReference<>();
+    return new Form(
+        (out, value) -> {
+          Map.Entry<Object, byte[]> known = last.get();
+          if (known == null || known.getKey() != value) {
+            ByteWriter alone = new ByteWriter();
+            form.write.accept(alone, value);
+            known = Map.entry(value, alone.finish());
+            last.set(known);
+          }
+          out.raw(known.getValue(), 0, known.getValue().length);
+        },
+        form.read);
   }
 
   private static Form listOf(Form element) {

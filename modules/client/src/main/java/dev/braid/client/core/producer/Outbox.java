@@ -250,7 +250,10 @@ final class Outbox {
   /** If its sends have lost no time here, their next lane is to count them as heat. */
   void refreshIfPrompt(long now) {
     if (round == 0 && now - progressAt < PROMPT_NANOS) {
-      sends().limit(flying).forEach(send -> send.resent = false);
+      Send send = first;
+      for (int left = flying; left > 0; left--, send = send.behind) {
+        send.resent = false;
+      }
     }
   }
 

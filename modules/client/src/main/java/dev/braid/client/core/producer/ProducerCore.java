@@ -106,7 +106,7 @@ public final class ProducerCore implements Link.Listener {
   }
 
   /** False if the map has a gap. */
-  private boolean adopt(Result.TopicMap fetched) {
+  boolean adopt(Result.TopicMap fetched) {
     links.bindTo(topic, fetched, this::onLocated);
     map = LaneMap.of(fetched.routes().lanes()).orElse(null);
     if (map != null && stoppedBecause == null) {
