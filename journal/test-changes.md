@@ -1088,3 +1088,8 @@ One principal now creates and writes its five topics, and has no quota. The size
 - The seeds' `billing` group passes its stuck sub-keys in 30% of its runs. In those it is excused from parents first (`SimGroup.mayPass`), and from nothing else. The other groups are checked as before.
 - `ReleaseTest.aSubKeyCanBeReleasedWhereItIsListed` released in the parent. The child now lists the sub-key, so it requires that exactly one of the two does, and that the release there succeeds.
 - `aReleaseThatMustWaitForAMergesOtherParentSaysSo` is now `aReleaseInAParentThatTheGroupHasLeftNamesTheChild`. It reads the sub-key's ID from the child, and asserts the same.
+
+## A shorter linger
+
+The linger is 14 ms, and was 20. `LingeringTest` expects the split key's p99 between 14 and 24 ms, where it had 20 and 30. `FramesTest` pins one more byte of `Deliver` and of `Progress`.
+`SplitVotesTest` and one case of `RepeatedSalesTest` lost their marks, and are otherwise unchanged.

@@ -1,6 +1,6 @@
 # flood-in-a-new-lane
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: running `RepeatedSalesTest` with `-Dbraid.seed=2`, in the fourth session
 
@@ -15,13 +15,15 @@ The lane-mates' next child then waited for the backlog that the key had left in 
 
 ## Fix
 
-None. In a trial, `FloodDetector` was fed from the lane's birth. That run then passed, and so did all ten seeds of the test below.
-It was not kept: a new leader's meters are new too, so one key's burst after a failover or a slow seal could pass for a flood. The scorecard would show how often, and was not run.
+An append now says how long it waited in its producer and its relay. In a new lane, `FloodDetector` is fed those that waited 10 ms or less, which cannot be a birth's burst.
+It is also told the workers' cost as the lane opens, and not at the next step. Without that, and with redirected sends left out, one seed of ten still gave 52 ms. With both, the ten give 15 to 37.
+
+Feeding it every send passed too, but one key's burst after a failover or a slow seal could then pass for a flood.
 
 ## Cost
 
-None yet.
+A client that leaves out the optional times is still noticed late in a new lane.
 
 ## Test
 
-`RepeatedSalesTest.aSaleIsNoticedInALaneThatHasOnlyJustOpened`, which must fail. The first run is the third case of `smallSalesOnSlowWorkers…`, with `-Dbraid.seed=2` on dcdac2de.
+`RepeatedSalesTest.aSaleIsNoticedInALaneThatHasOnlyJustOpened`.

@@ -72,7 +72,7 @@ public interface Producer extends AutoCloseable {
    * does not wait for room in the buffer, but a failed message keeps its room during its callback.
    * Cancelling the future does not withdraw the message.
    *
-   * <p>While its key is split, a message may wait up to 20 ms to share a packet with others.
+   * <p>While its key is split, a message may wait up to 14 ms to share a packet with others.
    *
    * @throws SendException if the buffer stayed full for {@link ProducerOptions#maxBlock}, the
    *     sub-key is paused, or the producer is closed. That is a failed send like any other.

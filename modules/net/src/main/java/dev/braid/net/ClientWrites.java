@@ -2,7 +2,7 @@ package dev.braid.net;
 
 import dev.braid.protocol.port.BufferLimits;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /** What a node's loop has sent to clients, and has yet to be written. */
 final class ClientWrites {
@@ -10,7 +10,7 @@ final class ClientWrites {
   private static final long NODE_UNWRITTEN_BYTES = 32 << 20;
 
   /** A connection is here, or in a batch, at most once. */
-  final Queue<NettyConnection> waiting = new ArrayDeque<>();
+  final Deque<NettyConnection> waiting = new ArrayDeque<>();
 
   private final BufferLimits limits;
   private long unwrittenBytes;

@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
@@ -18,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SplitVotesTest {
   @ParameterizedTest(name = "every fsync takes {0} ms")
   @ValueSource(ints = {40, 80})
-  @KnownBug(value = "split-votes-on-slow-disks", cases = "80")
   void aFailoverTakesUnderFiveSecondsOnEverySeed(int syncMillis) {
     for (int seed = 1; seed <= 100; seed++) {
       assertThat(failOver(seed, syncMillis)).as("seed " + seed).isLessThan(5 * SECOND);

@@ -9,6 +9,11 @@ import dev.braid.protocol.wire.Reply;
 public interface Client {
   void send(Reply reply);
 
+  /** The same, but other clients' replies may be written first. */
+  default void sendLast(Reply reply) {
+    send(reply);
+  }
+
   /** False once it has gone, or while it is not keeping up with what it is sent. */
   default boolean isWritable() {
     return true;

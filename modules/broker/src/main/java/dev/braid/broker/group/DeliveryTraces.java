@@ -72,7 +72,7 @@ final class DeliveryTraces {
     }
   }
 
-  /** Nobody asks about one that is read from a disk, or by a later worker. It was in a backlog. */
+  /** Nobody asks about one that is read from a backlog on disk. A returned slice has no answers. */
   private void finish(Open it, List<Request.Progress.Traced> answers) {
     for (Request.Progress.Traced answer : answers) {
       if (answer.offset() == it.offset && it.sentMillis != 0) {
@@ -81,7 +81,9 @@ final class DeliveryTraces {
         return;
       }
     }
-    it.trace.end(Stage.GATE, context.nanos());
-    context.traces().finish(it.trace);
+    if (it.sentMillis == 0) {
+      it.trace.end(Stage.GATE, context.nanos());
+      context.traces().finish(it.trace);
+    }
   }
 }

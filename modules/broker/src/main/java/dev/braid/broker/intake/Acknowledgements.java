@@ -2,6 +2,7 @@ package dev.braid.broker.intake;
 
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.lane.Append;
+import dev.braid.broker.lane.Lane;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.AcksWriter;
 import dev.braid.protocol.wire.NumberOutcome;
@@ -23,6 +24,9 @@ final class Acknowledgements {
   private AcksWriter rows;
   private boolean busy;
 
+  /** Whether every row is of a split key, whose answers yield to pages and to other keys'. */
+  private boolean yields;
+
   // The last row, which is not yet written because the next may cover it.
   private long producer;
   private long lane;
@@ -39,6 +43,13 @@ final class Acknowledgements {
   /** The outcome is null unless the append is a named producer's. */
   void add(Client to, Append append, long tookNanos, NumberOutcome itsOutcome) {
     add(to, append, append.sequence, append.digest, tookNanos, itsOutcome);
+  }
+
+  /** For an append that has just been stored in that lane. */
+  void addSaved(Client to, Append append, long tookNanos, Lane in) {
+    boolean othersYield = to != client || yields;
+    add(to, append, tookNanos, append.isNumbered() ? NumberOutcome.STORED : null);
+    yields = othersYield && in.info().range().isWithinOneKey();
   }
 
   /** For an append that is answered with the number and the digest of a later one. */
@@ -65,6 +76,7 @@ final class Acknowledgements {
       tookMillis = tookNanos > SLOW_NANOS ? tookNanos / Clock.MILLISECOND : 0;
     }
     sequence = upTo;
+    yields = false;
     digest = itsDigest;
   }
 
@@ -88,7 +100,11 @@ final class Acknowledgements {
       Client to = client;
       client = null;
       writeRow();
-      to.send(rows.finish());
+      if (yields) {
+        to.sendLast(rows.finish());
+      } else {
+        to.send(rows.finish());
+      }
     }
   }
 }

@@ -11,6 +11,9 @@ public final class ArrivingFrame {
   /** A redirect is dear, and other clients wait while a frame is dealt with. */
   private static final int MOST_REDIRECTS = 32;
 
+  /** One step of a meter, and a busy relay's tick. */
+  private static final int PROMPT_MILLIS = 10;
+
   final Client client;
   final AppendsReader in;
   long redirectsLeft = MOST_REDIRECTS;
@@ -29,6 +32,11 @@ public final class ArrivingFrame {
   /** It is at the first append that has yet to be dealt with. */
   public AppendsReader reader() {
     return in;
+  }
+
+  /** Whether the append in hand was kept for no time to speak of on its way. */
+  boolean isPrompt() {
+    return in.leftMillis() != 0 && in.waitedMillis() + client.relayMillis() <= PROMPT_MILLIS;
   }
 
   /** One that is deferred may wait long after the rest have gone. */

@@ -53,6 +53,13 @@ public final class Meter {
     }
   }
 
+  /** After {@link #offer}, if the send waited nowhere. It is then no part of a birth's burst. */
+  public void onPrompt(long position) {
+    if (age() <= NEWBORN_STEPS) {
+      flood.add(position, now);
+    }
+  }
+
   /** True once in each step, so that a quiet lane's delays are sampled as surely as a hot one's. */
   public boolean takeTrace() {
     boolean due = tracedStep != step;

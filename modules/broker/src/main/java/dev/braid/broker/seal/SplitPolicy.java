@@ -86,12 +86,22 @@ final class SplitPolicy {
             .isPresent();
   }
 
+  void armFloodDetector(Lane lane) {
+    armFloodDetector(lane, meters.of(lane), isAllowed(lane));
+  }
+
+  /** Returns what a message costs the lane's readers. */
+  private long armFloodDetector(Lane lane, Meter meter, boolean allowed) {
+    long costNanos = allowed ? deliveries.readersOf(lane, true).costNanos() : 0;
+    meter.flood().setCost(lane.info().range().isWithinOneKey() ? 0 : costNanos);
+    return costNanos;
+  }
+
   Optional<Plan> ifHot(Lane lane) {
     Meter meter = meters.of(lane);
     boolean allowed = isAllowed(lane);
     boolean shared = !lane.info().range().isWithinOneKey();
-    long costNanos = allowed ? deliveries.readersOf(lane, true).costNanos() : 0;
-    meter.flood().setCost(shared ? costNanos : 0);
+    long costNanos = armFloodDetector(lane, meter, allowed);
     if (!allowed || (meter.latestMessages() == 0 && meter.savedInFact(2) == 0)) {
       return Optional.empty();
     }

@@ -95,7 +95,7 @@ public final class Raft {
     this.owner = owner;
     this.followers =
         new Followers(context, tail, archive, this::mustWaitForEntries, this::onUnreadable);
-    this.scheduler = new RaftScheduler(context, this::afterTasks, this::node);
+    this.scheduler = new RaftScheduler(context, tail::whenDurable, this::afterTasks, this::node);
     this.storage = new RaftStorage(tail, this::commitIndex, this::commit);
     this.outgoing = new Outgoing(context, this, owner, tail, storage, followers);
     int restored = tail.entriesAfter(archive.latest().point().index()).size();

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -30,6 +31,7 @@ final class RaftScheduler extends java.time.Clock implements RaftNodeExecutor {
   private static final long ELECTION_MILLIS = 200;
   static final int LEADER_TIMEOUT_SECONDS = 7;
   private static final int MAX_DOUBLINGS = 3;
+  private static final long LONGEST_DISKS_NANOS = 2 * Clock.SECOND;
 
   /** Longer than the heartbeat's period, so a task is due in any such time. */
   private static final long STALL_NANOS = 150 * Clock.MILLISECOND;
@@ -38,12 +40,17 @@ final class RaftScheduler extends java.time.Clock implements RaftNodeExecutor {
   private static final int PENDING_ENTRIES = 256;
 
   private final ReplicaContext context;
+  private final Executor whenDurable;
   private final Runnable afterTasks;
   private final Supplier<RaftNodeImpl> node;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private int term;
   private int failedTerms;
   private long termBegan;
+
+  /** How long this replica took to save the term of the last election; -1 until it has. */
+  private long savingNanos;
+
   private long skippedMillis;
   private long readAt;
   private long awakeNanos;
@@ -53,7 +60,12 @@ final class RaftScheduler extends java.time.Clock implements RaftNodeExecutor {
   private boolean running;
   private boolean stopped;
 
-  RaftScheduler(ReplicaContext context, Runnable afterTasks, Supplier<RaftNodeImpl> node) {
+  RaftScheduler(
+      ReplicaContext context,
+      Executor whenDurable,
+      Runnable afterTasks,
+      Supplier<RaftNodeImpl> node) {
+    this.whenDurable = whenDurable;
     this.context = context;
     this.afterTasks = afterTasks;
     this.node = node;
@@ -86,6 +98,9 @@ final class RaftScheduler extends java.time.Clock implements RaftNodeExecutor {
     } else if (newTerm != term) {
       failedTerms++;
       termBegan = context.nanos();
+      savingNanos = -1;
+      whenDurable.execute(
+          () -> savingNanos = term > newTerm ? savingNanos : context.nanos() - termBegan);
     }
     term = newTerm;
   }
@@ -101,7 +116,17 @@ final class RaftScheduler extends java.time.Clock implements RaftNodeExecutor {
   /** Whether an election may still be under way, which a new one would only spoil. */
   boolean isElecting() {
     return failedTerms > 0
-        && context.nanos() - termBegan < patience() * ELECTION_MILLIS * Clock.MILLISECOND;
+        && context.nanos() - termBegan
+            < patience() * ELECTION_MILLIS * Clock.MILLISECOND + disksNanos();
+  }
+
+  /**
+   * Guard: its timeout leaves no time for disks, so with slow ones a candidate stands again just
+   * before it would have won. A vote is saved twice, and the other disk may be as slow as this one.
+   */
+  private long disksNanos() {
+    return Math.min(
+        2 * (savingNanos < 0 ? context.nanos() - termBegan : savingNanos), LONGEST_DISKS_NANOS);
   }
 
   void onLeaderHeard() {
@@ -165,12 +190,25 @@ final class RaftScheduler extends java.time.Clock implements RaftNodeExecutor {
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     long nanos =
         unit.toNanos(delay) / SPEED * (task instanceof LeaderElectionTimeoutTask ? patience() : 1);
+    if (task instanceof LeaderElectionTimeoutTask) {
+      timeOutElection(task, context.nanos() + jittered(nanos));
+      return;
+    }
     Runnable due =
         task.getClass().getNestHost() == TransferLeadershipTask.class ? tied(task) : task;
     context
         .loop()
         .schedule(
             task instanceof HeartbeatTask ? untilHeartbeat() : jittered(nanos), () -> execute(due));
+  }
+
+  private void timeOutElection(Runnable timeout, long dueAt) {
+    long left = dueAt + disksNanos() - context.nanos();
+    if (left > 0) {
+      context.loop().schedule(Math.min(left, Ticks.NANOS), () -> timeOutElection(timeout, dueAt));
+    } else {
+      execute(timeout);
+    }
   }
 
   /**

@@ -10,6 +10,11 @@ public interface Connection {
   /** Queues a frame, which must not be changed afterwards. Does nothing once closed. */
   void send(byte[] frame);
 
+  /** The same, but the turn's other connections are written first. Hundreds take milliseconds. */
+  default void sendLast(byte[] frame) {
+    send(frame);
+  }
+
   /**
    * False while much is queued, for it or for all clients. A connection whose queue grows far past
    * that is closed.

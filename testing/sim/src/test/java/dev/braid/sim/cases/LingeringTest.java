@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.cluster.SimProducer;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +21,7 @@ class LingeringTest {
       new Tuning(1, 4 * MILLISECOND, 4_000, 40 << 20, 30_000, 120_000, 30_000, 256 << 20);
 
   private Shop shop;
+  private List<SimProducer> crowd;
   private Traffic others;
   private Traffic sale;
 
@@ -40,8 +43,23 @@ class LingeringTest {
     shop.run(2);
     shop.close();
 
-    assertThat(sale.acknowledgements().since(settled).p99()).isBetween(20.0, 30.0);
+    assertThat(sale.acknowledgements().since(settled).p99()).isBetween(14.0, 24.0);
     assertThat(others.acknowledgements().since(settled).p99()).isLessThan(12);
+  }
+
+  @Test
+  void aLightKeyThatIsAlsoSplitDoesNotLinger() {
+    startSale(SMALL_BROKERS);
+    Traffic light = shop.merchant("light").from(crowd).ofOrdersAtOnce(1_000).at(2_000);
+    shop.run(1);
+    light.at(25);
+    shop.run(1);
+    assertThat(shop.lanesOf("light")).hasSizeGreaterThan(1);
+    long settled = shop.world.now();
+    shop.run(2);
+    shop.close();
+
+    assertThat(light.acknowledgements().since(settled).p99()).isLessThan(12);
   }
 
   @Test
@@ -73,7 +91,7 @@ class LingeringTest {
     shop = new Shop(6, 24, TopicSettings.DEFAULT, LogSettings.DEFAULT, tuning);
     shop.cluster.nodes().forEach(node -> node.machine().disk().steadySyncTime(MILLISECOND));
     shop.ledger(24, MILLISECOND);
-    var crowd = Stream.generate(() -> shop.cluster.producer(Shop.TOPIC)).limit(PRODUCERS).toList();
+    crowd = Stream.generate(() -> shop.cluster.producer(Shop.TOPIC)).limit(PRODUCERS).toList();
     others = shop.everyone().from(crowd).at(600);
     sale = shop.merchant("hot").from(crowd).ofOrdersAtOnce(100_000);
     sale.rampTo(SALE_PER_SECOND, 1);

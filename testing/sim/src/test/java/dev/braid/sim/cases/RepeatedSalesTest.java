@@ -5,7 +5,6 @@ import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
@@ -90,9 +89,7 @@ class RepeatedSalesTest {
     assertThat(mates.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
   }
 
-  /** About half of the seeds show it. */
   @Test
-  @KnownBug("flood-in-a-new-lane")
   void aSaleIsNoticedInALaneThatHasOnlyJustOpened() {
     for (int seed = 1; seed <= 10; seed++) {
       Shop shop = new Shop(seed, 3, 1, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT);

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * that key while no leader is busy, or its sends are too far apart to meet.
  */
 final class Linger {
-  private static final long NANOS = 20 * Clock.MILLISECOND;
+  private static final long NANOS = 14 * Clock.MILLISECOND;
   private static final int FULL_BURSTS = 8;
   private static final int FULL_BYTES = 16 << 10;
 

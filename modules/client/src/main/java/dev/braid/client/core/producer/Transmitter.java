@@ -43,6 +43,8 @@ final class Transmitter {
   private final Coalescer coalescer;
   private AppendsWriter frame;
 
+  private final HeavyKeys heavyKeys = new HeavyKeys();
+
   /** By node; empty until a leader has been busy. */
   private final Map<Integer, Linger> lingers = new HashMap<>();
 
@@ -101,7 +103,9 @@ final class Transmitter {
       return false;
     }
     long now = loop.nanos();
-    return now < lingerUntil && lingerFor(leaders.of(outbox.log())).hold(outbox, send, now);
+    return now < lingerUntil
+        && heavyKeys.onSend(send.position)
+        && lingerFor(leaders.of(outbox.log())).hold(outbox, send, now);
   }
 
   private Linger lingerFor(int node) {
