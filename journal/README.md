@@ -67,6 +67,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [One scan for all slices](backlogs.md) of a backlog
 - [News of a split](split-news.md): every node tells some producers, so that the parent refuses few
 - [A cheaper controller](cheaper-controller.md): lanes as runs, and changes down a tree of nodes
+- [Added nodes](added-nodes.md) take their share of traffic and bytes
 - [What grows with the cluster](scale.md), and [with lineage, groups and producers](age.md)
 - [An idle node, and its start](idleness.md)
 - [Cold nodes](cold-nodes.md): after an outage, and at a hand-back

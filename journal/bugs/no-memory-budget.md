@@ -1,6 +1,6 @@
 # no-memory-budget
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: an independent review of c79de7e
 
@@ -14,26 +14,30 @@ Each limit was chosen alone, as a constant.
 
 ## Fix
 
-In part. Each single way that was known to fill the default heap is closed: [deduplication](deduplication-fills-the-heap.md), [the directory's history](topic-churn.md), [lanes](splits-by-hand.md), [meters](meters-fill-the-heap.md), [answers](held-maps.md), and [tunnels and relays](tunnel-backlog.md). A worker's `bufferBytes` counts decoded messages too, at 320 bytes each and 112 for a header.
+Each single way that was known to fill the default heap is closed: [deduplication](deduplication-fills-the-heap.md), [the directory's history](topic-churn.md), [lanes](splits-by-hand.md), [meters](meters-fill-the-heap.md), [answers](held-maps.md), and [tunnels and relays](tunnel-backlog.md). A worker's `bufferBytes` counts decoded messages too, at 320 bytes each and 112 for a header.
 
-`HeapBudget` now adds the limits up. Committed state comes first, since no replica can refuse it; so nothing here refuses a split, or a restart.
+`HeapBudget` now adds the limits up. Committed state comes first, since no replica can refuse it; so nothing here refuses a restart.
 
 - Each second a node estimates its state: lanes, cursors, indexes, deduplication, and checkpoints with their copies.
 - Buffers share what that leaves of 85% of the heap, and at least a tenth of it. `BufferLimits` scales them all alike: half-sent requests, what waits between threads, appends that are held, queued or unsynced, relays and tunnels. One pool, charged for each message by every thread, was not needed, and would let one kind starve the rest.
 - A log's room for deduplication gives way to its lanes, by up to a half.
+- Lanes give way to deduplication that came first. Each heartbeat says what the node's heap has left for lanes (`HeapBudget.laneBytes`), and the controller refuses a topic or a group that some node has no room for (`NodeUses`). A leader refuses splits by the same figure (`LaneRoom`).
+- The cluster's limit on lanes follows its nodes, and not its logs, which outlast a drain. A drain that would leave too little room is refused.
 
-**Still open:** state that was admitted cannot be taken back. If deduplication is full first, and a node is then given all the lanes that it may have, and floods of tiny messages, its state exceeds the default heap by the estimate. Nor do the limits on lanes and indexes follow a smaller heap, or more than three replicas. One log's sealed lanes are limited only with [the cluster's](sealed-lanes-have-no-limit.md). Connections are limited only by their number.
+**What no budget covers.** Nodes that are lost leave their replicas to the others, whatever those hold. A fifth of the default heap is set aside for indexes, which is enough for floods of tiny messages in three logs, and not in more. A node's lanes are estimated from the cluster's, as if they were spread evenly. Connections are limited only by their number.
 
 A real node bears the estimate out. With 2.4 million producers it held 347 MiB after a full collection, and 469 MiB once it also had 23,900 lanes with two groups. It lived, but the copies of a checkpoint and full indexes would take 200 more.
 
 **Tried, and undone:** a fixed division, which always leaves room for a log's lanes. `HeapBudgetTest` then passes. But deduplication has 37 MiB in a log and not 67, and two tests of `DeduplicationSharesTest` fail: 20,000 honest producers are refused beside three greedy topics, or when their node gains a replica. That needs no malice, and the bug needs three limits at once. Four replicas would still not fit.
 
-A larger heap would weaken the promise of 600 MB. Not tried: refusing topics and groups while deduplication holds their room. The controller would have to hear of each log's state, and one tenant's producers could then block another's topic.
+A larger heap would weaken the promise of 600 MB.
 
 ## Cost
+
+On a heap of 600 MB, one tenant's producers can keep another's large topic out until their rows expire. Lanes always have a twenty-fifth of the heap, which there is 4,000 lanes with two groups. The heap is now sized from the machine, and one of 1 GB has room for both limits.
 
 Defaults: half-sent requests may take 64 MiB, and no longer share 128 with unread replies. Once state passes about 80 MiB, or the heap is smaller, clients are held back sooner. Beside 8,000 lanes with two groups, a log has 43 MiB for deduplication and not 67. A worker holds fewer small messages behind a slow or failing one, for the same `bufferBytes`. Not timed.
 
 ## Test
 
-`SmallHeapIT`, `StateBytesTest`, `InboxTest.theBufferBoundsDecodedMessagesToo`. `HeapBudgetTest` adds the limits up, and its marked case shows what is left, by the estimate and not on a real heap.
+`SmallHeapIT`, `StateBytesTest`, `InboxTest.theBufferBoundsDecodedMessagesToo`. `HeapBudgetTest` adds the limits up, by the estimate and not on a real heap. `GrowthTest` and `CapacityTest` show the refusals.

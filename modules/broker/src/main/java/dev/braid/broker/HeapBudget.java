@@ -40,6 +40,12 @@ public record HeapBudget(long heapBytes, long commonHeapBytes, long gatewayBytes
   /** However large the heap, a checkpoint encodes them in one task, and a seal copies them. */
   private static final long MOST_WATERMARK_BYTES = 32 << 20;
 
+  /** In a flood of tiny messages, the indexes of a default heap's open segments take this part. */
+  private static final int INDEXES_DIVISOR = 5;
+
+  /** Lanes have this part of the heap, so that no topic's producers can keep all new topics out. */
+  private static final int LEAST_LANES_DIVISOR = 25;
+
   public HeapBudget(long heapBytes) {
     this(heapBytes, heapBytes, 0);
   }
@@ -71,6 +77,19 @@ public record HeapBudget(long heapBytes, long commonHeapBytes, long gatewayBytes
   public long deduplicationBytes(int replicas, long laneBytes) {
     long full = deduplicationBytes(replicas);
     return Math.max(full / 2, full - laneBytes / DEDUPLICATION_COPIES);
+  }
+
+  /**
+   * For all of a node's lanes and cursors, beside so much deduplication state. That cannot be taken
+   * back, so whichever of the two comes later gives way.
+   */
+  public long laneBytes(long deduplicationBytes) {
+    long others =
+        BASE_BYTES
+            + heapBytes / LEAST_BUFFERS_DIVISOR
+            + Math.min(heapBytes, DEFAULT.heapBytes) / INDEXES_DIVISOR
+            + DEDUPLICATION_COPIES * deduplicationBytes;
+    return Math.max(heapBytes - others, heapBytes / LEAST_LANES_DIVISOR);
   }
 
   /** The part of one log's deduplication state within which it takes new named producers. */

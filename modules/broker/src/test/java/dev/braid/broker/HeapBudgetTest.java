@@ -3,7 +3,6 @@ package dev.braid.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.cluster.LaneCount;
-import dev.braid.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,13 +18,17 @@ class HeapBudgetTest {
   /** A row of 20 bytes takes 9 in a checkpoint. Each log keeps one, and saving takes three more. */
   private static final double CHECKPOINT_BYTES_PER_BYTE = 0.45 * (LOGS + 3);
 
-  @KnownBug(value = "no-memory-budget", cases = "0.0, 1.0")
   @ParameterizedTest(name = "{0} of the lanes, and then {1}")
   @CsvSource({"0, 0", "0.5, 0.5", "1, 1", "0, 1"})
   void everyLimitAtOnceFitsInTheHeap(double beforeTheProducers, double atLast) {
     long deduplication = HEAP.deduplicationBytes(LOGS, bytesOfLanes(beforeTheProducers));
+    long lanes =
+        Math.clamp(
+            HEAP.laneBytes(LOGS * deduplication),
+            LOGS * bytesOfLanes(beforeTheProducers),
+            LOGS * bytesOfLanes(atLast));
     long state =
-        LOGS * (deduplication + bytesOfLanes(atLast))
+        LOGS * deduplication + lanes
             + (long) (CHECKPOINT_BYTES_PER_BYTE * deduplication)
             + INDEX_BYTES;
     long buffers = (long) (HEAP.bufferScale(state, LOGS) * FULL_BUFFER_BYTES);

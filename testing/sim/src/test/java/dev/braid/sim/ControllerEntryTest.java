@@ -3,6 +3,7 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.broker.cluster.NodeUse;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.PeerMessage.Heartbeat;
@@ -112,7 +113,7 @@ class ControllerEntryTest {
             real.loads(),
             real.adopted(),
             real.controllerEpochs(),
-            Format.CURRENT);
+            Format.CURRENT, new NodeUse(0, Long.MAX_VALUE, List.of()));
     controller.broker().onFrame(line, PeerMessage.CODEC.encode(large));
     controller.broker().onClosed(line);
     world.runFor(2 * SECOND);

@@ -1,5 +1,8 @@
 package dev.braid.broker.cluster;
 
+import java.util.Comparator;
+import dev.braid.protocol.model.Ids;
+import java.util.List;
 import dev.braid.broker.lane.Lane;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicInfo;
@@ -19,6 +22,8 @@ public record LaneCount(long lanes, long cursors) {
   /** What a node's default heap can hold: see docs/security.md. */
   public static final LaneCount LOG_CAPACITY = new LaneCount(8_000, 16_000);
 
+  private static final int FULL_LOGS_PER_NODE = 3;
+
   /** Every node knows of every lane. */
   private static final int CLUSTER_LANES = 60_000;
 
@@ -27,11 +32,34 @@ public record LaneCount(long lanes, long cursors) {
 
   private static final int CURSOR_BYTES = 3 << 9;
 
-  /** Of the logs that have formed. */
+  /** Of the logs that have formed, as far as the nodes that are to stay can hold them. */
   public static LaneCount capacityOf(ClusterMetadata metadata) {
-    long logs = metadata.logsOfLanes().stream().filter(log -> log.term() > 0).count();
+    return capacityWithout(metadata, Ids.NO_NODE);
+  }
+
+  /** The same, if that node were drained too. Logs outlast the nodes that they were created for. */
+  public static LaneCount capacityWithout(ClusterMetadata metadata, int node) {
+    long formed = metadata.logsOfLanes().stream().filter(log -> log.term() > 0).count();
+    long logs = Math.min(formed, logsThatFit(metadata, node));
     return new LaneCount(
         Math.min(CLUSTER_LANES, logs * LOG_CAPACITY.lanes), logs * LOG_CAPACITY.cursors);
+  }
+
+  /** A zone holds one replica of a log at most, so the largest zones cannot relieve the others. */
+  private static long logsThatFit(ClusterMetadata metadata, int without) {
+    Map<String, Integer> byZone = new HashMap<>();
+    metadata.nodes().stream()
+        .filter(it -> !it.draining() && it.id() != without)
+        .forEach(it -> byZone.merge(it.info().zone(), 1, Integer::sum));
+    List<Integer> sizes = byZone.values().stream().sorted(Comparator.reverseOrder()).toList();
+    int copies = Math.max(1, metadata.founding().replicas());
+    long nodes = sizes.stream().mapToLong(it -> it).sum();
+    long logs = FULL_LOGS_PER_NODE * nodes / copies;
+    for (int large = 1; large < copies && sizes.size() >= copies; large++) {
+      nodes -= sizes.get(large - 1);
+      logs = Math.min(logs, FULL_LOGS_PER_NODE * nodes / (copies - large));
+    }
+    return logs;
   }
 
   /** All of the cluster's, sealed ones included. */

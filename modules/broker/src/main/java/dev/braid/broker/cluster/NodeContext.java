@@ -37,6 +37,11 @@ public record NodeContext(
     return settings.tuning();
   }
 
+  /** Whether the log was created after the founding, for a node that was added. */
+  public boolean wasAdded(int log) {
+    return log > metadata.founding().nodes() * tuning().logsPerNode();
+  }
+
   public Loop loop() {
     return host.loop();
   }

@@ -36,6 +36,8 @@ import java.util.function.Consumer;
 final class ControllerLeader {
   private static final long REVIEW_NANOS = 200 * Clock.MILLISECOND;
 
+  private static final long EXCHANGE_NANOS = 2 * Clock.SECOND;
+
   private static final Codec<Change> CHANGE = Codec.of(Change.class);
 
   /** Only a whole metadata comes near this. */
@@ -66,6 +68,8 @@ final class ControllerLeader {
   private final Broadcast broadcast;
   private final LostChanges lostChanges;
   private final Hints hints;
+  private final NodeUses uses;
+  private final LoadShares loadShares;
   private final StalledRepairs stalled = new StalledRepairs();
   private final CommandOrder order = new CommandOrder();
   private final Set<Change> news = new LinkedHashSet<>();
@@ -82,6 +86,7 @@ final class ControllerLeader {
   private final HeldAnswers held;
 
   private long reviewAt;
+  private long exchangeAt;
   private boolean confirmationsDue;
 
   private boolean begun;
@@ -113,6 +118,8 @@ final class ControllerLeader {
     this.receipts = receipts;
     this.lostChanges = new LostChanges(node, metadata);
     this.hints = new Hints(metadata);
+    this.uses = new NodeUses(metadata);
+    this.loadShares = new LoadShares(node);
     this.adoptions = new Adoptions(metadata);
     this.starts = new StartTimes(node, metadata, replica.term());
     this.held = new HeldAnswers(node.loop(), metadata, adoptions);
@@ -154,6 +161,8 @@ final class ControllerLeader {
     heartbeat.adopted().forEach(adopted -> confirmationsDue |= adoptions.hear(adopted));
     held.release();
     heartbeat.loads().forEach(hints::hear);
+    heartbeat.loads().forEach(loadShares::hear);
+    uses.hear(from, heartbeat.use());
     heartbeat.news().stream()
         .filter(metadata::isNews)
         .forEach(it -> (hasEpochs(it) ? epochNews : news).add(it));
@@ -343,7 +352,7 @@ final class ControllerLeader {
             ? new FormatUpgrade(node, metadata, liveness).decide(format)
             : new Decisions(metadata, asked.start, asked.tenant, node.clock().millis())
                 .decide(asked.operation);
-    var decision = lostChanges.permit(wanted);
+    var decision = lostChanges.permit(uses.permit(wanted));
     asked
         .ticket
         .map(it -> Receipts.Receipt.of(it, decision.result()))
@@ -397,12 +406,27 @@ final class ControllerLeader {
     if (metadata.version() != tidyVersion || !lost.isEmpty() || stalled.hasAnyStalledLately()) {
       changes.addAll(rearrange(lost));
     }
-    return changes;
+    return changes.isEmpty() ? shareWithAddedNodes() : changes;
+  }
+
+  private List<Change> shareWithAddedNodes() {
+    long now = node.nanos();
+    if (!node.wasAdded(metadata.logs().size() - 1) || liveness.isAnyCold(now)) {
+      loadShares.restartRound();
+      return List.of();
+    }
+    loadShares.moves().forEach(node.peers()::sendToLeader);
+    if (now < exchangeAt) {
+      return List.of();
+    }
+    exchangeAt = now + EXCHANGE_NANOS;
+    return new Placement(metadata, node.tuning().logsPerNode(), Set.of(), Set.of(), stalled)
+        .exchange(new ByteShares(node, uses).exchanges());
   }
 
   /** It reads every log and lane, and with the same directory would come to the same answer. */
   private List<Change> rearrange(Set<Integer> lost) {
-    Optional<PeerMessage.Rehome> move = Homes.nextMove(metadata, node.host().random());
+    Optional<PeerMessage.Rehome> move = Homes.nextMove(metadata, hints::messagesPerSecond, node.host().random());
     if (!liveness.isAnyCold(node.nanos())) {
       move.ifPresent(node.peers()::sendToLeader);
     }

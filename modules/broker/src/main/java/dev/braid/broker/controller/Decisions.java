@@ -323,10 +323,23 @@ final class Decisions {
       return Decision.refuse(
           Problem.Code.INVALID,
           "draining node " + drain.node() + " would leave fewer machines than a log has replicas");
+    } else if (drain.draining() && node.get().isAvailable() && !fitsWithout(drain.node())) {
+      return Decision.refuse(
+          Problem.Code.INVALID,
+          "without node "
+              + drain.node()
+              + ", the other nodes' heaps would not hold the cluster's lanes and groups: delete a"
+              + " topic or a group, or add a node");
     }
     return Decision.of(
         new Change.NodeChanged(
             new NodeStatus(node.get().info(), node.get().up(), drain.draining())));
+  }
+
+  private boolean fitsWithout(int node) {
+    LaneCount capacity = LaneCount.capacityWithout(metadata, node);
+    return capacity.equals(LaneCount.capacityOf(metadata))
+        || capacity.withReserve().fits(LaneCount.allIn(metadata));
   }
 
   private static Decision badName(String name) {

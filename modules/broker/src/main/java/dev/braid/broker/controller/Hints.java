@@ -37,6 +37,10 @@ final class Hints {
     loadsChanged |= !rounded.equals(loads.put(load.log(), rounded));
   }
 
+  double messagesPerSecond(int log) {
+    return loads.containsKey(log) ? loads.get(log).messagesPerSecond() : 0;
+  }
+
   void review() {
     if (loadsChanged || rankedVersion != metadata.version()) {
       loadsChanged = false;

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
@@ -29,8 +30,8 @@ final class Homes {
     return homes;
   }
 
-  /** One move that would even them out, if there is one. */
-  static Optional<PeerMessage.Rehome> nextMove(ClusterMetadata metadata, Random random) {
+  /** One move that would even them out, if there is one. It carries its part of the difference in load. */
+  static Optional<PeerMessage.Rehome> nextMove(ClusterMetadata metadata, IntToDoubleFunction loads, Random random) {
     Map<Integer, Integer> homes = count(metadata);
     Optional<Integer> emptiest =
         metadata.logsOfLanes().stream()
@@ -53,8 +54,10 @@ final class Homes {
     if (movable.isEmpty()) {
       return Optional.empty();
     }
-    LaneInfo lane = movable.get(random.nextInt(movable.size()));
-    return Optional.of(new PeerMessage.Rehome(lane.log(), lane.id(), emptiest.get()));
+    int from = movable.get(random.nextInt(movable.size())).log();
+    int to = emptiest.get();
+    double rate = (loads.applyAsDouble(from) - loads.applyAsDouble(to)) / (most - homes.get(to));
+    return Optional.of(new PeerMessage.Rehome(from, to, rate, Double.MAX_VALUE));
   }
 
   private static Stream<LaneInfo> openLanes(ClusterMetadata metadata) {

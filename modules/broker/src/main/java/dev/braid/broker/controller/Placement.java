@@ -104,6 +104,33 @@ final class Placement {
     return changes;
   }
 
+  /** Begins the first of these that may be made, unless a node is missing or a log is moving. */
+  List<Change> exchange(Stream<ByteShares.Exchange> candidates) {
+    if (available.size() == metadata.nodes().stream().filter(it -> !it.draining()).count()
+        && troubled.isEmpty()
+        && metadata.logs().stream().allMatch(LogInfo::isSettled)) {
+      candidates
+          .filter(
+              it ->
+                  mayMove(it.large(), it.ofLarge(), it.ofSmall().node())
+                      && mayMove(it.small(), it.ofSmall(), it.ofLarge().node()))
+          .findFirst()
+          .ifPresent(
+              it -> {
+                replace(it.large(), it.ofLarge(), it.ofSmall().node());
+                replace(it.small(), it.ofSmall(), it.ofLarge().node());
+              });
+    }
+    return changes;
+  }
+
+  private boolean mayMove(LogInfo log, ReplicaId replica, int to) {
+    return log.leader() != replica.node()
+        && isAvailable(to)
+        && mayFill(log, to)
+        && fits(to, others(log, replica));
+  }
+
   private void createLogs() {
     int next = metadata.logs().size();
     while (next <= available.size() * logsPerNode && next < Ids.LOGS && found(next)) {

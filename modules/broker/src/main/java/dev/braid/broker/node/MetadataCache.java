@@ -294,7 +294,7 @@ public final class MetadataCache {
         replicas.leaders().map(Leader::load).toList(),
         replicas.adopted(),
         replicas.controller().map(Controller::epochsToReport).orElse(List.of()),
-        Format.CURRENT);
+        Format.CURRENT, replicas.use());
   }
 
   /**

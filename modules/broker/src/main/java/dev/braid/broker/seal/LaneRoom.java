@@ -44,7 +44,7 @@ final class LaneRoom {
    */
   Optional<String> objectionToCommand(Lane parent, int children, Tenant tenant) {
     LaneCount added = LaneCount.of(children, parent.cursors().size());
-    if (!LaneCount.LOG_CAPACITY.minus(here(_ -> true)).minus(underWay).fits(added)) {
+    if (!LaneCount.LOG_CAPACITY.minus(here(_ -> true)).minus(underWay).fits(added) || !fitsInHeap(added)) {
       return Optional.of("log " + context.log() + " has no room for more lanes");
     }
     LaneCount unheard = here(lane -> !context.metadata().lineage().hasLane(lane.id()));
@@ -61,7 +61,7 @@ final class LaneRoom {
     ClusterMetadata metadata = context.metadata();
     if (version != metadata.version()) {
       version = metadata.version();
-      leftForHeat = LaneCount.capacityOf(metadata).withReserve().minus(LaneCount.allIn(metadata));
+      leftForHeat = fitsInHeap(LaneCount.NONE) ? LaneCount.capacityOf(metadata).withReserve().minus(LaneCount.allIn(metadata)) : LaneCount.NONE;
     }
     int extraLanes = metadata.lineage().count(topic.id()) - topic.startingLanes();
     int lanes = Math.max(0, extraLanes) + SplitPolicy.MAX_WAYS;
@@ -85,6 +85,13 @@ final class LaneRoom {
       case MOVE -> isBelow(forSplits.withReserve());
       case SPLIT -> isBelow(forSplits);
     };
+  }
+
+  /** If this node's other logs hold as much as this one. */
+  private boolean fitsInHeap(LaneCount added) {
+    int logs = context.tuning().replicasPerNode();
+    return logs * here(_ -> true).plus(added).heapBytes()
+        <= context.node().settings().heap().laneBytes(logs * context.lanes().deduplicationBytes());
   }
 
   private boolean isBelow(LaneCount capacity) {

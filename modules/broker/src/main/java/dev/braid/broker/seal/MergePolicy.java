@@ -256,6 +256,10 @@ final class MergePolicy {
         && family.stream().anyMatch(other -> other.parents().size() > 1);
   }
 
+  boolean mayRehome(Lane lane) {
+    return isWhole(lane) && isHome(lane) && isAutomatic(lane);
+  }
+
   private static boolean isWhole(Lane lane) {
     return lane.info().range().equals(lane.info().origin().root());
   }
