@@ -32,6 +32,9 @@ In the simulator, from three nodes to six (`GrowthTest`). Twelve lanes had all t
 | the least and the most that a node stores, of 61 MB in all | 0 and 20.4 MB | 5.8 and 14.6 MB |
 | acknowledgements' p99 in the worst second | 3.9 to 4.5 ms | the same |
 
+From 288 simulated nodes to 300, with 2,000 lanes and 3,300 messages a second over 60,000 uneven keys, 77 lanes moved in the first 30 s. The metadata did not change in the next 60 s.
+The twelve added logs had 0.85 to 1.40 of the mean traffic. That was one run, which stored too little for any exchange of followers.
+
 ## Shrinking
 
 A log is never removed, and the limit on lanes was 8,000 for each. So twelve nodes that had been drained to three accepted 60,000 lanes, where their heaps hold 24,000.

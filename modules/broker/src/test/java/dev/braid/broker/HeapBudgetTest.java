@@ -28,7 +28,8 @@ class HeapBudgetTest {
             LOGS * bytesOfLanes(beforeTheProducers),
             LOGS * bytesOfLanes(atLast));
     long state =
-        LOGS * deduplication + lanes
+        LOGS * deduplication
+            + lanes
             + (long) (CHECKPOINT_BYTES_PER_BYTE * deduplication)
             + INDEX_BYTES;
     long buffers = (long) (HEAP.bufferScale(state, LOGS) * FULL_BUFFER_BYTES);

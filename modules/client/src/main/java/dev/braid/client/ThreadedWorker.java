@@ -16,9 +16,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -67,9 +65,8 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
   private final Set<ThreadedWorker> running;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-
-  /** Copies of those two. A future forgets a copy that it had no memory to complete. */
-  private final Queue<CompletableFuture<Void>> copies = new ConcurrentLinkedQueue<>();
+  private final Milestone whenReady = new Milestone(ready);
+  private final Milestone whenStopped = new Milestone(stopped);
 
   ThreadedWorker(
       Host host,
@@ -147,11 +144,8 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
       running.remove(this);
       ready.completeExceptionally(loop.failure());
       stopped.completeExceptionally(loop.failure());
-      for (CompletableFuture<Void> copy : copies) {
-        if (!copy.isDone()) {
-          copy.completeExceptionally(new CompletionException(loop.failure()));
-        }
-      }
+      whenReady.completeCopies();
+      whenStopped.completeCopies();
       sharedLoop.execute(core::abort);
       return true;
     } catch (RejectedExecutionException loopHasEnded) {
@@ -317,25 +311,17 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   @Override
   public CompletableFuture<Void> ready() {
-    return copyOf(ready);
+    return whenReady.future();
   }
 
   @Override
   public CompletableFuture<Void> stopped() {
-    return copyOf(stopped);
+    return whenStopped.future();
   }
 
   @Override
   public boolean isStopped() {
     return stopped.isDone();
-  }
-
-  private CompletableFuture<Void> copyOf(CompletableFuture<Void> future) {
-    CompletableFuture<Void> copy = future.copy();
-    if (!copy.isDone()) {
-      copies.add(copy);
-    }
-    return future.isDone() ? future.copy() : copy; // It may have been added too late.
   }
 
   @Override

@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
  * its handler.
  *
  * <p>Each call of {@link #ready} or {@link #stopped} returns a new future. Cancelling or completing
- * one does nothing to the worker. The worker keeps each that it hands out unfinished, so to poll,
- * use {@link #isStopped}, or ask once and keep the future.
+ * one does nothing to the worker. Once 1,024 are unfinished, as after much polling, callers may get
+ * the same one, until something waits for it.
  */
 public interface Worker extends AutoCloseable {
   long id();

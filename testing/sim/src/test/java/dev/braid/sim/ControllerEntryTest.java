@@ -3,8 +3,8 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.broker.cluster.NodeUse;
 import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.NodeUse;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.PeerMessage.Heartbeat;
 import dev.braid.log.Arbitration;
@@ -113,7 +113,8 @@ class ControllerEntryTest {
             real.loads(),
             real.adopted(),
             real.controllerEpochs(),
-            Format.CURRENT, new NodeUse(0, Long.MAX_VALUE, List.of()));
+            Format.CURRENT,
+            new NodeUse(0, Long.MAX_VALUE, List.of()));
     controller.broker().onFrame(line, PeerMessage.CODEC.encode(large));
     controller.broker().onClosed(line);
     world.runFor(2 * SECOND);

@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicSettings;
@@ -47,16 +46,20 @@ class FewSegmentsFreeTest {
   }
 
   /** With three logs, as by default. The second disk is filled while its node is down. */
-  @KnownBug(value = "full-follower-and-a-lost-one", cases = "0")
-  @ParameterizedTest(name = "for {0} s")
-  @ValueSource(ints = {1, 0})
-  void soDoThoseOfANodeThatWasNearlyFullBeforeItWentDown(int seconds) {
+  @ParameterizedTest(name = "for {0} s; every leader then changes: {1}")
+  @CsvSource({"1, false", "0, false", "0, true"})
+  void soDoThoseOfANodeThatWasNearlyFullBeforeItWentDown(int seconds, boolean elections) {
     start(1);
     cluster.admin().createTopic("payments", 6, FIXED);
     SimNode full = cluster.nodes().getLast();
     full.machine().disk().leaveFree(RESERVE + SEGMENT / 8);
     cluster.world().runFor(seconds * SECOND);
     full.machine().kill();
+    if (elections) {
+      cluster.world().network().isolate(cluster.nodes().getFirst().machine());
+      cluster.world().runFor(3 * SECOND);
+      cluster.world().network().heal();
+    }
     assertThat(write("payments", 340)).allMatch(Sent::isSaved);
     full.start();
     cluster.world().runFor(10 * SECOND);

@@ -1,13 +1,13 @@
 package dev.braid.broker.cluster;
 
-import java.util.Comparator;
-import dev.braid.protocol.model.Ids;
-import java.util.List;
 import dev.braid.broker.lane.Lane;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;

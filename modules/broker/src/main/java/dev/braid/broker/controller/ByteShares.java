@@ -1,15 +1,16 @@
 package dev.braid.broker.controller;
 
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.ReplicaId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import dev.braid.protocol.model.LogInfo;
 import java.util.Map;
-import dev.braid.broker.cluster.NodeContext;
-import dev.braid.protocol.model.ReplicaId;
 import java.util.stream.Stream;
+
 /**
  * Chooses two followers to exchange nodes, so that an added node stores its share of the bytes. Its
  * own logs begin empty. An exchange leaves every node's number of replicas as it is, and each
@@ -32,7 +33,8 @@ final class ByteShares {
     this.uses = uses;
     this.logs = node.metadata().logsOfLanes();
     logs.forEach(
-        log -> log.wanted().forEach(it -> stored.merge(it.node(), uses.storedBytes(log), Long::sum)));
+        log ->
+            log.wanted().forEach(it -> stored.merge(it.node(), uses.storedBytes(log), Long::sum)));
   }
 
   /** For one of the added nodes that store under half of the mean; from the fullest node first. */
@@ -52,7 +54,8 @@ final class ByteShares {
     for (LogInfo small : logs) {
       for (ReplicaId ofSmall : followersOf(small).filter(it -> it.node() == taker).toList()) {
         logs.forEach(
-            large -> followersOf(large).forEach(it -> all.add(new Exchange(large, it, small, ofSmall))));
+            large ->
+                followersOf(large).forEach(it -> all.add(new Exchange(large, it, small, ofSmall))));
       }
     }
     return all.stream()

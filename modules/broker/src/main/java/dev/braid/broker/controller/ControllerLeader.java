@@ -426,7 +426,8 @@ final class ControllerLeader {
 
   /** It reads every log and lane, and with the same directory would come to the same answer. */
   private List<Change> rearrange(Set<Integer> lost) {
-    Optional<PeerMessage.Rehome> move = Homes.nextMove(metadata, hints::messagesPerSecond, node.host().random());
+    Optional<PeerMessage.Rehome> move =
+        Homes.nextMove(metadata, hints::messagesPerSecond, node.host().random());
     if (!liveness.isAnyCold(node.nanos())) {
       move.ifPresent(node.peers()::sendToLeader);
     }

@@ -8,10 +8,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToDoubleFunction;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 
 /** Keeps starting lanes evenly spread over the logs, so that a new node's log takes its share. */
@@ -30,8 +30,12 @@ final class Homes {
     return homes;
   }
 
-  /** One move that would even them out, if there is one. It carries its part of the difference in load. */
-  static Optional<PeerMessage.Rehome> nextMove(ClusterMetadata metadata, IntToDoubleFunction loads, Random random) {
+  /**
+   * One move that would even them out, if there is one. It carries its part of the difference in
+   * load.
+   */
+  static Optional<PeerMessage.Rehome> nextMove(
+      ClusterMetadata metadata, IntToDoubleFunction loads, Random random) {
     Map<Integer, Integer> homes = count(metadata);
     Optional<Integer> emptiest =
         metadata.logsOfLanes().stream()

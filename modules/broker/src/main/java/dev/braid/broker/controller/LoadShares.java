@@ -1,17 +1,17 @@
 package dev.braid.broker.controller;
 
-import java.util.ArrayList;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.port.Clock;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import dev.braid.broker.cluster.NodeContext;
-import dev.braid.broker.cluster.PeerMessage;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.DoubleSummaryStatistics;
 
 /**
  * Gives a log that was added after the founding its share of the traffic, where its share of the

@@ -2,15 +2,15 @@ package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.LaneCount;
+import dev.braid.broker.cluster.NodeUse;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.wire.Problem;
 import java.util.Collection;
 import java.util.HashMap;
-import dev.braid.broker.cluster.LaneCount;
-import dev.braid.protocol.model.LogInfo;
 import java.util.Map;
 import java.util.Optional;
-import dev.braid.protocol.wire.Problem;
 import java.util.TreeMap;
-import dev.braid.broker.cluster.NodeUse;
 
 /** What the controller has heard, in one term, of the nodes' disks and heaps. */
 final class NodeUses {

@@ -294,7 +294,8 @@ public final class MetadataCache {
         replicas.leaders().map(Leader::load).toList(),
         replicas.adopted(),
         replicas.controller().map(Controller::epochsToReport).orElse(List.of()),
-        Format.CURRENT, replicas.use());
+        Format.CURRENT,
+        replicas.use());
   }
 
   /**

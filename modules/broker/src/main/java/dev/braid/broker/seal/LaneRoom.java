@@ -44,7 +44,8 @@ final class LaneRoom {
    */
   Optional<String> objectionToCommand(Lane parent, int children, Tenant tenant) {
     LaneCount added = LaneCount.of(children, parent.cursors().size());
-    if (!LaneCount.LOG_CAPACITY.minus(here(_ -> true)).minus(underWay).fits(added) || !fitsInHeap(added)) {
+    if (!LaneCount.LOG_CAPACITY.minus(here(_ -> true)).minus(underWay).fits(added)
+        || !fitsInHeap(added)) {
       return Optional.of("log " + context.log() + " has no room for more lanes");
     }
     LaneCount unheard = here(lane -> !context.metadata().lineage().hasLane(lane.id()));
@@ -61,7 +62,10 @@ final class LaneRoom {
     ClusterMetadata metadata = context.metadata();
     if (version != metadata.version()) {
       version = metadata.version();
-      leftForHeat = fitsInHeap(LaneCount.NONE) ? LaneCount.capacityOf(metadata).withReserve().minus(LaneCount.allIn(metadata)) : LaneCount.NONE;
+      leftForHeat =
+          fitsInHeap(LaneCount.NONE)
+              ? LaneCount.capacityOf(metadata).withReserve().minus(LaneCount.allIn(metadata))
+              : LaneCount.NONE;
     }
     int extraLanes = metadata.lineage().count(topic.id()) - topic.startingLanes();
     int lanes = Math.max(0, extraLanes) + SplitPolicy.MAX_WAYS;

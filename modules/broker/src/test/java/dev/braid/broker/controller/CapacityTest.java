@@ -1,21 +1,23 @@
 package dev.braid.broker.controller;
 
-import dev.braid.protocol.model.Address;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
-import java.util.stream.IntStream;
 import dev.braid.broker.cluster.LaneCount;
-import java.util.List;
+import dev.braid.broker.cluster.Tenant;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeStatus;
-import dev.braid.protocol.wire.Operation;
-import java.util.OptionalLong;
 import dev.braid.protocol.model.ReplicaId;
-import dev.braid.protocol.wire.Result;
-import dev.braid.broker.cluster.Tenant;
-import org.junit.jupiter.api.Test;
 import dev.braid.protocol.model.TopicSettings;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** Twelve nodes in three zones, each with a log. */
 class CapacityTest {
   private final ClusterMetadata metadata = new ClusterMetadata();
@@ -55,7 +57,8 @@ class CapacityTest {
   }
 
   private Result perform(Operation operation) {
-    var decision = new Decisions(metadata, OptionalLong.empty(), Tenant.UNLIMITED, 0).decide(operation);
+    var decision =
+        new Decisions(metadata, OptionalLong.empty(), Tenant.UNLIMITED, 0).decide(operation);
     decision.changes().forEach(metadata::apply);
     return decision.result();
   }

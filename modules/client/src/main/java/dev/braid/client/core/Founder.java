@@ -64,7 +64,9 @@ public final class Founder {
     } else {
       done.accept(
           Result.Failed.of(
-              Problem.Code.UNAVAILABLE, "timed out: the founders have yet to elect a controller"));
+              Problem.Code.UNAVAILABLE,
+              "timed out: the founders have yet to elect a controller. 'braid cluster health' says"
+                  + " what they wait for"));
     }
   }
 }

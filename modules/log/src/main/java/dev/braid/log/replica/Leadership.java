@@ -34,11 +34,20 @@ final class Leadership {
   /** The least that any voter which is full or behind could borrow in order to catch up. */
   private long borrowableBytes = Long.MAX_VALUE;
 
+  // Where the log ended when every voter was last keeping up, or else as this term began.
+  private int sharedSegment;
+  private int sharedBytes;
+
+  /** What a full disk could borrow, while some voter is out of sync. */
+  private long borrowableIfFull = Long.MAX_VALUE;
+
   Leadership(ReplicaContext context, Raft raft, Tail tail) {
     this.segmentBytes = context.settings().segmentBytes();
     this.raft = raft;
     this.tail = tail;
     this.lastIndexAtTick = tail.last().index();
+    this.sharedSegment = tail.openSegment();
+    this.sharedBytes = tail.openBytes();
     this.followers = new FollowerProgress(context, raft);
     this.transfer = new LeadershipTransfer(context, raft, tail, followers);
     this.membership = new Membership(context, raft, followers);
@@ -97,15 +106,37 @@ final class Leadership {
             .mapToLong(DiskSpace::borrowableBytes)
             .min()
             .orElse(Long.MAX_VALUE);
+    if (hasAllOthers(followers.keepingUp(), voters)) {
+      sharedSegment = tail.openSegment();
+      sharedBytes = tail.openBytes();
+    }
+    borrowableIfFull =
+        enough && own.reserveBytes() > 0 && !hasAllOthers(followers.inSync(), voters)
+            ? new DiskSpace(own.reserveBytes(), own.reserveBytes()).borrowableBytes()
+            : Long.MAX_VALUE;
+  }
+
+  private static boolean hasAllOthers(List<ReplicaId> followers, List<ReplicaId> voters) {
+    return followers.stream().filter(voters::contains).count() >= voters.size() - 1;
   }
 
   /**
    * How large the open segment may grow, so that all of a full node's replicas can catch up at once
    * if another node is lost. Each then keeps the rest of the segment that it had open, and the
    * leader's open one. One at a time, they also need room for a copy of the first.
+   *
+   * <p>A voter's disk may fill while it is away, so the segment that it had open is always cut
+   * short.
    */
   long mostOpenBytes(int replicasPerNode) {
-    long share = (borrowableBytes - segmentBytes) / (2 * replicasPerNode);
+    long most = shareOf(borrowableBytes, replicasPerNode);
+    return tail.openSegment() == sharedSegment
+        ? Math.min(most, sharedBytes + shareOf(borrowableIfFull, replicasPerNode))
+        : most;
+  }
+
+  private long shareOf(long borrowable, int replicasPerNode) {
+    long share = (borrowable - segmentBytes) / (2 * replicasPerNode);
     return Math.max(segmentBytes / LEAST_SEGMENT_DIVISOR, share);
   }
 

@@ -1,28 +1,29 @@
 package dev.braid.sim.cases;
 
-import java.util.stream.IntStream;
-import dev.braid.protocol.model.LaneInfo;
-import java.util.List;
-import dev.braid.protocol.model.LogInfo;
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.HeapBudget;
+import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
-import dev.braid.protocol.wire.Operation;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
-import org.junit.jupiter.api.Test;
-import dev.braid.protocol.model.TopicSettings;
-import java.util.TreeMap;
-import dev.braid.broker.Tuning;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.braid.sim.world.World;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.braid.protocol.port.Clock.MILLISECOND;
-import dev.braid.broker.HeapBudget;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster grows, or shrinks. */
 class GrowthTest {
