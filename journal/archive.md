@@ -20,7 +20,7 @@ Segments mix topics, hold refused appends, and differ between replicas. Restorin
 
 The first design ordered each position's history by its lane's epoch and then its offset, so that progress is one row for each range, and needs no forgetting.
 But the lanes that hold a log's [other history](lost-lineage.md) begin again at epoch 0, and would have been dropped as repeats. `Offsets` has a row for each lane instead.
-The price is that the keeper must forget retired lanes. It does so after 100,000 manifests, by no clock, and a mistake there repeats a batch and loses none.
+The price is that the keeper must forget retired lanes. It does so after 150,000 manifests, by no clock, and a mistake there repeats a batch and loses none.
 
 The keeper, and not each reader, leaves out what was copied twice: a manifest lists only the spans of an object that are new. A reader then needs no state, and can start anywhere.
 

@@ -1098,3 +1098,7 @@ The linger is 14 ms, and was 20. `LingeringTest` expects the split key's p99 bet
 - `HeapBudgetTest.everyLimitAtOnceFitsInTheHeap` added all the lanes that were asked for. It now adds those that `HeapBudget.laneBytes` admits, and never fewer than came before the producers. Its limit is the same.
 - `PolledWorkerTest` required that one polled future be collected at once. No fix can do that and still complete an `anyOf`. It now polls 10,000 times, and requires that at most 1,024 futures are kept, that a cancelled one is collected, and that a later wait still ends.
 - `FewSegmentsFreeTest` has one more case, with elections while the node is down.
+## The check's `archives` timetable
+
+Its first run broke B7 2,059 times. It marked "no log has a majority" from 96.4 s until the cluster was healthy, at 110.7 s, though it had started the nodes again by 102.4 s. The example that the judge printed was acknowledged at 108.5 s.
+That mark now ends before the nodes start, as in the other timetables. The faults, the load and the time that is excused from the 5 s are the same. Nobody else has checked this yet.

@@ -47,10 +47,11 @@ def archives(s: Any) -> None:
     with s.fault("every node loses its power in a sale"):
         s.await_seal("SPLIT")
         sleep(1)
-        with s.outage(total=True):
+        with s.outage():
             lost = s.now()
             s.power_off(*s.nodes)
-            manifest = json.loads(braid(s, "archive status pay --offline --json", ARCHIVE))["newest_manifest"]
+            with s.outage(total=True):
+                manifest = json.loads(braid(s, "archive status pay --offline --json", ARCHIVE))["newest_manifest"]
             s.restore()
             s.heals()
     sleep(10)

@@ -18,8 +18,8 @@ import java.util.regex.Pattern;
 final class GivenSettings {
   private static final String PREFIX = "BRAID_";
 
-  /** The other commands read this, so an operator's shell may well have it. */
-  private static final String CLIENT_TOKEN = "BRAID_TOKEN";
+  /** The other commands read these, so an operator's shell may well have them. */
+  private static final List<String> OF_OTHER_COMMANDS = List.of("BRAID_TOKEN", "BRAID_ARCHIVE");
 
   /** Kubernetes sets these for each Service whose name is, or begins with, "braid". */
   private static final Pattern OF_A_SERVICE =
@@ -46,7 +46,7 @@ final class GivenSettings {
 
   private static boolean isMeantAsASetting(String variable) {
     return variable.startsWith(PREFIX)
-        && !variable.equals(CLIENT_TOKEN)
+        && !OF_OTHER_COMMANDS.contains(variable)
         && !OF_A_SERVICE.matcher(variable).matches();
   }
 

@@ -27,7 +27,16 @@ class ServerSettingsTest {
         ServerSettings.read(
                 List.of("--id", "3", "--config=" + file, "--merge-quiet-millis=5_000"),
                 Map.of(
-                    "BRAID_ID", "2", "BRAID_ZONE", "environment", "HOME", "/", "BRAID_TOKEN", "x"))
+                    "BRAID_ID",
+                    "2",
+                    "BRAID_ZONE",
+                    "environment",
+                    "HOME",
+                    "/",
+                    "BRAID_TOKEN",
+                    "x",
+                    "BRAID_ARCHIVE",
+                    "x"))
             .broker();
 
     assertThat(broker.self().id()).isEqualTo(3);

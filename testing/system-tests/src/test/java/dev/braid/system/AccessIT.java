@@ -188,6 +188,10 @@ class AccessIT {
             new Operation.ReleaseSubKey(vault, 1, 1, 0),
             new Operation.DeleteGroup("pay", "ledger"),
             new Operation.ReadLane(vault, Range.ALL, 0),
+            new Operation.SearchLane(vault, Range.ALL, 0, 1),
+            new Operation.LocateTimes(vault, 0, 1),
+            new Operation.ImportRecords(vault, 0, List.of()),
+            new Operation.FinishRestore("pay", 1),
             new Operation.SplitLane(vault, 2),
             new Operation.MoveLane(vault, 1),
             new Operation.MergeLanes(vault, List.of()));

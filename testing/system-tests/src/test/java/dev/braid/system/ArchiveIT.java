@@ -14,6 +14,7 @@ import dev.braid.client.Worker;
 import dev.braid.history.LiveLanes;
 import dev.braid.history.Offsets;
 import dev.braid.history.Query;
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
@@ -22,6 +23,7 @@ import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.LocalNode;
+import dev.braid.server.security.Authority;
 import dev.braid.view.ArchiveLag;
 import dev.braid.view.GroupLag;
 import dev.braid.view.Snapshot;
@@ -29,6 +31,7 @@ import dev.braid.view.StuckMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -187,6 +190,31 @@ class ArchiveIT {
     Wait.until(() -> assertThat(copier.isAlive()).isFalse());
     assertThat(release.fail(1, "archive run pay", "")).contains("sought or deleted");
     assertThat(read("pay --offline")).isEmpty();
+  }
+
+  @Test
+  void theDocumentedRulesAreEnoughForTheLargestMessage() throws IOException {
+    release = new Release(folder);
+    Authority authority = cluster.startSecure(1, Map.of());
+    List<String> rules =
+        Files.readAllLines(Path.of("../../docs/history.md")).stream()
+            .filter(it -> it.startsWith("allow "))
+            .map(it -> it.replace("payments", "pay"))
+            .toList();
+    Files.write(authority.rules(), rules, StandardOpenOption.APPEND);
+    release.environment.put("BRAID_SEEDS", cluster.seeds());
+    release.environment.put(
+        "BRAID_CREDENTIALS", authority.client("archiver").toAbsolutePath().toString());
+    Wait.until(() -> assertThat(release.run("topic list", "").status()).isZero());
+    cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT);
+    startCopier(1);
+    try (Producer producer = cluster.braid.producer("pay")) {
+      MessageId id = producer.send(Message.of("", "", new byte[Limits.MESSAGE_BYTES])).join();
+      sent.put("", List.of(id.toString()));
+    }
+    Wait.until(() -> assertThat(read("pay --offline")).isEqualTo(sent));
+    release.text("archive restore pay --as pay2 --timeout 90s");
+    assertThat(read("pay2")).isEqualTo(sent);
   }
 
   private void assertDamageStopsARestore() throws IOException {

@@ -274,6 +274,12 @@ class BadInputIT {
       for (LaneInfo lane : view.lanes()) {
         requests.add(new Request.Call(odd, new Operation.ReadLane(lane.id(), Range.ALL, odd)));
         requests.add(
+            new Request.Call(odd, new Operation.SearchLane(lane.id(), Range.ALL, odd, -odd)));
+        requests.add(new Request.Call(odd, new Operation.LocateTimes(lane.id(), odd, -odd)));
+        requests.add(
+            new Request.Call(
+                odd, new Operation.ImportRecords(lane.id(), odd, List.of(new byte[3]))));
+        requests.add(
             new Request.Call(odd, new Operation.MergeLanes(lane.id(), List.of(odd, lane.id()))));
       }
     }

@@ -33,11 +33,15 @@ final class Attempt implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
   private static final String NAME = "braid archive, process " + ProcessHandle.current().pid();
 
-  /** A slice whose progress stands for 500 ms delays merges, so this leaves half for the upload. */
-  private static final Copier.Options COPIER = new Copier.Options(NAME, Duration.ofMillis(250), 4);
+  /** A slice whose progress stands for 500 ms delays merges, so this leaves most for the upload. */
+  private static final Copier.Options COPIER = new Copier.Options(NAME, Duration.ofMillis(200), 4);
 
-  private static final Copier.Options KEEPER = new Copier.Options(NAME, Duration.ofMillis(450), 1);
+  private static final Copier.Options KEEPER = new Copier.Options(NAME, Duration.ofMillis(350), 1);
   private static final Duration TICK = Duration.ofSeconds(1);
+
+  /** An observation opens a connection to every node. There is one for each tick. */
+  private static final Duration OBSERVER_PAUSE = Duration.ofMillis(900);
+
   private static final Duration INDEXER_PAUSE = Duration.ofMinutes(1);
 
   private final Archive archive;
@@ -49,6 +53,7 @@ final class Attempt implements AutoCloseable {
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
   private CompletableFuture<?> indexing = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> observing = CompletableFuture.completedFuture(null);
+  private long observeAt = System.nanoTime();
   private volatile Optional<Observation> observed = Optional.empty();
 
   Attempt(Braid braid, Archive archive, Identity identity) {
@@ -96,7 +101,8 @@ final class Attempt implements AutoCloseable {
 
   /** The last observation, so that a node which is slow to answer delays no manifest. */
   private Optional<Observation> observe() {
-    if (observing.isDone()) {
+    if (observing.isDone() && System.nanoTime() - observeAt >= 0) {
+      observeAt = System.nanoTime() + OBSERVER_PAUSE.toNanos();
       observing =
           CompletableFuture.runAsync(() -> observed = Observation.take(admin, identity), background)
               .exceptionally(failure -> warn("groups' progress is not being archived", failure));

@@ -27,7 +27,7 @@ final class Observation {
    * A lane is remembered for this many manifests after it is retired, which is at least half a day.
    * A copier that is frozen for longer may add its last batch again.
    */
-  private static final long REMEMBER_MANIFESTS = 100_000;
+  private static final long REMEMBER_MANIFESTS = 150_000;
 
   private final ClusterView view;
   private final TopicInfo topic;
@@ -86,11 +86,7 @@ final class Observation {
     unlisted.forEach(it -> kept.add(it.lane()));
     archived.retain(kept);
 
-    Offsets expired = Offsets.of(before.expired());
-    lanes.forEach(it -> expired.raise(it.lane(), Range.ALL, it.startOffset()));
-    before.listed().stream()
-        .filter(lane -> !listed.contains(lane))
-        .forEach(retired -> expired.raise(retired, Range.ALL, Offsets.FINISHED));
+    Offsets expired = expiredSince(before);
     expired.retain(kept);
     List<TopicState.Group> groups =
         view.groups().stream()
@@ -113,6 +109,24 @@ final class Observation {
         unlisted,
         expired.rows(),
         groups);
+  }
+
+  /**
+   * A lane that the metadata no longer lists is retired, unless the controller had only lost it.
+   */
+  private Offsets expiredSince(TopicState before) {
+    Set<Long> present = new HashSet<>(reported());
+    present.addAll(listed);
+    Offsets expired =
+        Offsets.of(
+            before.expired().stream()
+                .filter(it -> it.offset() != Offsets.FINISHED || !present.contains(it.lane()))
+                .toList());
+    lanes.forEach(it -> expired.raise(it.lane(), Range.ALL, it.startOffset()));
+    before.listed().stream()
+        .filter(lane -> !present.contains(lane))
+        .forEach(retired -> expired.raise(retired, Range.ALL, Offsets.FINISHED));
+    return expired;
   }
 
   /**

@@ -90,6 +90,9 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   private long progressAt = System.nanoTime() + PROGRESS_NANOS;
   private boolean hasGap;
 
+  /** The time of its newest manifest, if only an archive was read; or null. */
+  private String archiveWritten;
+
   @Override
   public Integer call() throws IOException {
     if (count < 1) {
@@ -117,7 +120,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
 
   private boolean read() {
     if (offline) {
-      return store.use(topic, archive -> ArchiveReader.read(archive, bookmark, this));
+      return store.use(topic, this::readOffline);
     } else if (!store.isGiven() && (bookmark.manifest() > 0 || bookmark.inManifest() > 0)) {
       throw new IllegalArgumentException("the bookmark has a place in an archive: give --archive");
     }
@@ -127,6 +130,11 @@ final class ReadCommand implements Callable<Integer>, Receiver {
           return (!store.isGiven() || store.use(topic, archive -> readBefore(lanes, archive)))
               && LiveReader.read(lanes, bookmark, this);
         });
+  }
+
+  private boolean readOffline(Archive archive) {
+    archiveWritten = Instant.ofEpochMilli(archive.newest().timeMillis()).toString();
+    return ArchiveReader.read(archive, bookmark, this);
   }
 
   private boolean readBefore(LiveLanes lanes, Archive archive) {
@@ -184,7 +192,8 @@ final class ReadCommand implements Callable<Integer>, Receiver {
       boolean gaps,
       String from,
       String to,
-      boolean earlierExpired) {}
+      boolean earlierExpired,
+      String archiveWritten) {}
 
   private void report(boolean finished) {
     Query query = bookmark.query();
@@ -193,7 +202,13 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     long until = query.toMillis();
     var summary =
         new Summary(
-            lines.count(), finished, hasGap, time(Math.min(since, until)), time(until), expired);
+            lines.count(),
+            finished,
+            hasGap,
+            time(Math.min(since, until)),
+            time(until),
+            expired,
+            archiveWritten);
     String text = "Read " + Units.count(lines.count(), "message");
     if (!finished) {
       text +=
@@ -205,11 +220,17 @@ final class ReadCommand implements Callable<Integer>, Receiver {
       text += ". It covered no span of time in full.";
     } else {
       text +=
-          (hasGap ? ": all but those missing, from " : ": all from ")
+          (offline ? ": all that is archived" : ": all")
+              + (hasGap ? " but those missing, from " : " from ")
               + Objects.requireNonNullElse(summary.from, "the topic's beginning")
               + " until "
-              + Objects.requireNonNullElse(summary.to, "this read began")
-              + ".";
+              + Objects.requireNonNullElse(summary.to, offline ? "its end" : "this read began")
+              + "."
+              + (offline
+                  ? " The archive was last written at "
+                      + archiveWritten
+                      + ", and may have been behind."
+                  : "");
     }
     cluster.note(summary, text + (expired ? " Earlier messages may have expired." : ""));
   }

@@ -28,7 +28,7 @@ final class StoreOptions {
   private URI endpoint;
 
   boolean isGiven() {
-    return place != null;
+    return place != null && !place.isEmpty();
   }
 
   <T> T use(String topic, Function<Archive, T> work) {

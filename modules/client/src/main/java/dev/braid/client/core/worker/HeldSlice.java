@@ -293,9 +293,9 @@ final class HeldSlice {
     return new SlicePages(group(), assign.lane(), assign.range(), from, gatheredTo, taken);
   }
 
-  /** Whether its leader waits for its progress, or for its return. */
+  /** Whether its leader waits for its progress, or for its return; or it has just changed hands. */
   boolean isAwaited() {
-    return urgentOffset != Long.MAX_VALUE || state != State.ACTIVE;
+    return urgentOffset != Long.MAX_VALUE || state != State.ACTIVE || copiedTo == assign.offset();
   }
 
   void reportOnReaching(long offset) {

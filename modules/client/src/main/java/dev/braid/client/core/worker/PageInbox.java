@@ -79,7 +79,9 @@ public final class PageInbox {
     return openBytes;
   }
 
-  /** Whether a lane's children, or another worker, wait for the open batch. */
+  /**
+   * Whether a lane's children, or another worker, wait for the open batch; or it is late already.
+   */
   public boolean isAwaited() {
     synchronized (lock) {
       return open.parts.keySet().stream().anyMatch(HeldSlice::isAwaited);
