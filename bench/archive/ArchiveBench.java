@@ -98,10 +98,13 @@ final class ArchiveBench {
             folder + "/nodes",
             "--report",
             report);
-    while (seeds.isEmpty() && !run.waitFor(Duration.ofMillis(200))) {
+    while (seeds.isEmpty()) {
+      if (run.waitFor(Duration.ofMillis(200))) {
+        throw new IllegalStateException(Files.readString(folder.resolve("bench.log")));
+      }
       seeds =
           run.descendants()
-              .flatMap(it -> it.info().arguments().stream().flatMap(Stream::of))
+              .flatMap(ArchiveBench::argumentsOf)
               .filter(it -> it.startsWith("--seeds="))
               .map(it -> it.substring("--seeds=".length()))
               .findAny()
@@ -125,6 +128,16 @@ final class ArchiveBench {
     new ProcessBuilder(home + "/bench/digest", report).inheritIO().start().waitFor();
     if (count > 0) {
       printLag(saleMillis);
+    }
+  }
+
+  /** Java gives none for a command as long as a node's. */
+  private static Stream<String> argumentsOf(ProcessHandle process) {
+    try {
+      return Stream.of(
+          Files.readString(Path.of("/proc/" + process.pid() + "/cmdline")).split("\0"));
+    } catch (IOException hasEnded) {
+      return Stream.empty();
     }
   }
 

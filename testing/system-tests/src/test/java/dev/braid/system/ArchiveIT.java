@@ -48,11 +48,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The archive and the restore, through the command line. */
+@Tag("slow")
 class ArchiveIT {
   private static final int ORDERS = 200;
   private static final TopicSettings BRIEF =
