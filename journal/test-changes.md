@@ -1077,6 +1077,7 @@ None of the five excuses gained a planted violation. The reading of `Fence.withh
 No limit, load or seed changed. Three cases of `SealedBacklogTest` lost their marks, and must now pass ([the bug](bugs/overload-deposes-a-leader.md)). Nobody else has checked this yet.
 
 `MachineNumberTest` now gives the address that a node sees, where it gave the node's own. It asks for the same choices, and for two more.
+`SickNodeTest.oneThatLosesManyPackets…` allows 4 s, where it allowed 5, and has lost its mark.
 ## An owner of several topics
 
 `LargerTopicTest.aLargeTopicIsWritableBesideAnOwnerOfSeveral` showed [no-quota-by-principal](bugs/no-quota-by-principal.md) in a cluster with no principals, where no fix could tell whose the topics were.

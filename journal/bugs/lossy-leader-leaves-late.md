@@ -1,6 +1,6 @@
 # lossy-leader-leaves-late
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: `SickNodeTest`, on other seeds
 
@@ -16,7 +16,10 @@ Meanwhile its followers miss its heartbeats in turn, so each refuses the other's
 
 ## Fix
 
-In part. The node used to wait 2 s before it judged itself. On seeds 1 to 100:
+A follower now remembers, for 2 s, that its leader was silent for 0.5 s. If the other follower asks for a vote meanwhile, it gives up on that leader too (`EarlyElection`). That election does not cross the leader's network.
+On seeds 1,001 to 1,100, another node led after 1.5 s at the median, 2.3 at the 95th percentile and 3.3 at most. Without it, that was 2.4, 4.4 and 4.8.
+
+Earlier trials changed only the leader, which used to wait 2 s before it judged itself. On seeds 1 to 100:
 
 | change | median, s | 95th percentile | most |
 | --- | --- | --- | --- |
@@ -29,12 +32,12 @@ In part. The node used to wait 2 s before it judged itself. On seeds 1 to 100:
 | [an attempt lasts 3 s, and not 1 s](../trials/patient-hand-over.patch), on 150 seeds | 3.0 | 4.7 | 6.2 |
 
 The second row's run also had the fourth row's change.
-Followers could instead stand by themselves once an echo says that their leader wants to go. That was not built.
+
 
 ## Cost
 
-Where every node loses packets alike, some leader gives way needlessly more often. Within 10 s, that happened on 34, 1 and 22 seeds of 40 at losses of 2, 10 and 30%, against 30, 0 and 13.
+Where every node loses packets alike, followers may depose a leader for nothing; that was not counted. With the wait of 1 s, some leader gives way needlessly more often. Within 10 s, that happened on 34, 1 and 22 seeds of 40 at losses of 2, 10 and 30%, against 30, 0 and 13.
 
 ## Test
 
-`SickNodeTest.oneThatLosesManyPackets…`, which is slow. Its mark accepts a pass, since losses come by chance.
+`SickNodeTest.oneThatLosesManyPackets…`, which is slow. It allows 4 s on each of 60 seeds.

@@ -9,7 +9,7 @@ import io.microraft.impl.state.RaftState;
 import java.util.List;
 
 /**
- * Cuts short a follower's wait for a leader that is known to have gone. Every millisecond without
+ * Cuts short a follower's wait for a leader that is known to have gone, or that both followers keep missing. Every millisecond without
  * one becomes a burst of resends, which the next leader's other logs would feel.
  *
  * <p>A wrong guess costs nothing: the other follower refuses the pre-vote unless it agrees.
@@ -24,10 +24,20 @@ final class EarlyElection {
   /** Followers stand in turn, so as not to split the vote. */
   private static final long TURN_NANOS = 30 * Clock.MILLISECOND;
 
+  /** A leader that was silent for the first of these is doubted for the second. */
+  private static final long SILENT_NANOS = 500 * Clock.MILLISECOND;
+
+  private static final long DOUBTED_NANOS = 2 * Clock.SECOND;
+
   private final ReplicaContext context;
   private final RaftScheduler scheduler;
   private final RaftNodeImpl node;
   private final RaftState state;
+  
+  // Of the leader that was last heard.
+  private int heardTerm;
+  private long heardAt;
+  private long doubtedUntil;
 
   EarlyElection(ReplicaContext context, RaftScheduler scheduler, RaftNodeImpl node) {
     this.context = context;
@@ -43,9 +53,32 @@ final class EarlyElection {
     }
   }
 
+  void onLeaderHeard() {
+    if (heardTerm != state.term()) {
+      doubtedUntil = Long.MIN_VALUE;
+    } else if (isLeaderSilent()) {
+      doubtedUntil = context.nanos() + DOUBTED_NANOS;
+    }
+    heardTerm = state.term();
+    heardAt = context.nanos();
+  }
+
+  private boolean isLeaderSilent() {
+    return context.nanos() - heardAt > SILENT_NANOS;
+  }
+
+  /** A lossy leader's followers miss it in turn, so each would refuse the other's pre-vote. */
+  private boolean doubtsItsLeader() {
+    return state.leader() != null
+        && heardTerm == state.term()
+        && (context.nanos() < doubtedUntil || isLeaderSilent());
+  }
+
   void onRequestVote(ReplicaId candidate) {
     if (new Endpoint(candidate).equals(state.leader())) {
       giveUpOn(candidate, SECOND_CHANCE_NANOS);
+    } else if (doubtsItsLeader()) {
+      giveUpOn(Endpoint.idOf(state.leader()), 0);
     }
   }
 

@@ -340,6 +340,7 @@ public final class Raft {
     }
     scheduler.onLeaderHeard();
     hand(from, append, entries);
+    earlyElection.onLeaderHeard();
   }
 
   /** Guard: a leader would step down when both followers' disks stall, which no election mends. */

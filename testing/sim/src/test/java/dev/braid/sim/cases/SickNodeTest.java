@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.Tuning;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
+
 import dev.braid.log.LogMessage;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.MalformedException;
@@ -46,15 +46,17 @@ class SickNodeTest {
 
   @Test
   @Tag("slow")
-  @KnownBug(value = "lossy-leader-leaves-late", sometimes = true)
+  
   void oneThatLosesManyPacketsGivesWayInTimeOnEverySeed() {
     for (int seed = 1; seed <= 60; seed++) {
       open(new Shop(seed, 4, 32, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT));
       shop.world.network().impair(victim.machine(), 0, 0.3);
       shop.everyone().at(200);
-      assertGivesWayWithin(5);
+ assertGivesWayWithin(4);
     }
   }
+
+  
 
   @Test
   void oneThatIsSlowAmongManyGivesWayWithNoSealUntilItIsMended() {
