@@ -9,8 +9,9 @@ import io.microraft.impl.state.RaftState;
 import java.util.List;
 
 /**
- * Cuts short a follower's wait for a leader that is known to have gone, or that both followers keep missing. Every millisecond without
- * one becomes a burst of resends, which the next leader's other logs would feel.
+ * Cuts short a follower's wait for a leader that is known to have gone, or that both followers keep
+ * missing. Every millisecond without one becomes a burst of resends, which the next leader's other
+ * logs would feel.
  *
  * <p>A wrong guess costs nothing: the other follower refuses the pre-vote unless it agrees.
  */
@@ -33,7 +34,7 @@ final class EarlyElection {
   private final RaftScheduler scheduler;
   private final RaftNodeImpl node;
   private final RaftState state;
-  
+
   // Of the leader that was last heard.
   private int heardTerm;
   private long heardAt;

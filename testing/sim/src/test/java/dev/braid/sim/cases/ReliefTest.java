@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Ids;
@@ -51,7 +50,6 @@ class ReliefTest {
   }
 
   @Test
-  @KnownBug(value = "late-relief", sometimes = true)
   void aSuddenLoadOfOverTwiceWhatABrokerCanTakeIsShedInTime() {
     start(new Shop(24, 24 * 20), 1_000);
     Traffic crowd = from(shop.merchants(aKeyForEachLaneOfOneLog())).at(6_000);

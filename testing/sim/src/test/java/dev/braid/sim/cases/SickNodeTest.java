@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.Tuning;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.client.ProducerOptions;
-
 import dev.braid.log.LogMessage;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.MalformedException;
@@ -46,17 +45,14 @@ class SickNodeTest {
 
   @Test
   @Tag("slow")
-  
   void oneThatLosesManyPacketsGivesWayInTimeOnEverySeed() {
     for (int seed = 1; seed <= 60; seed++) {
       open(new Shop(seed, 4, 32, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT));
       shop.world.network().impair(victim.machine(), 0, 0.3);
       shop.everyone().at(200);
- assertGivesWayWithin(4);
+      assertGivesWayWithin(4);
     }
   }
-
-  
 
   @Test
   void oneThatIsSlowAmongManyGivesWayWithNoSealUntilItIsMended() {
