@@ -33,4 +33,14 @@ A refusal was chosen over pausing the socket. A producer takes a silent node for
 
 ## Does a team at ten times its quota delay another?
 
-In the simulator, `PrincipalQuotaTest` requires the other team's p99 to stay within 2 ms of what it is beside a team within its quota. `bench/quota/run` measures the same on real processes.
+In the simulator, `PrincipalQuotaTest` requires the other team's p99 to stay within 2 ms of what it is beside a team within its quota.
+
+`bench/quota/run` measures the same on real processes, in phases of 10 s that alternate. Three nodes with TLS and both clients shared three cores of a crowded host, with the data on tmpfs.
+
+| the team offers, with a quota of about 1,000 a second | it gets | payments' median, ms | payments' p99, ms |
+| --- | ---: | --- | --- |
+| 900 | 900 | 1.9, 4.3, 7.4 | 10, 45, 45 |
+| 10,000 | 1,565 | 2.1, 2.5, 2.4 | 13, 17, 18 |
+
+So any effect is less than that host's noise. It has not been run on a quiet machine, nor without the quota.
+The team gets over its quota because each phase begins a new flood, and until the first totals arrive every node allows nearly the whole quota.

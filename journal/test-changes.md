@@ -1103,3 +1103,6 @@ The linger is 14 ms, and was 20. `LingeringTest` expects the split key's p99 bet
 
 Its first run broke B7 2,059 times. It marked "no log has a majority" from 96.4 s until the cluster was healthy, at 110.7 s, though it had started the nodes again by 102.4 s. The example that the judge printed was acknowledged at 108.5 s.
 That mark now ends before the nodes start, as in the other timetables. The faults, the load and the time that is excused from the 5 s are the same. Nobody else has checked this yet.
+## The benchmark in the archive
+
+`CommandLineIT` expected `braid bench` to be missing from a release. It is there now, so the test expects that of `braid sim`.
