@@ -29,6 +29,10 @@ public class Append {
   public final int delayMillis;
   public final Numbering numbering;
   public final int length;
+
+  /** 0 unless it {@link #followsAnother}. */
+  final int digestTerm;
+
   private byte[] bytes;
   private int at;
 
@@ -49,6 +53,12 @@ public class Append {
     bytes = in.bytes();
     at = in.recordAt();
     position = Records.position(bytes, at, length);
+    digestTerm = followsAnother() ? Records.digestTerm(bytes, at, length) : 0;
+  }
+
+  /** Whether its digest must extend that of the append before it. */
+  final boolean followsAnother() {
+    return sequence > floor && numbering == null;
   }
 
   /** Lets go of the rest of its frame. */

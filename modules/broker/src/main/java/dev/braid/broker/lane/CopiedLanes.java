@@ -1,5 +1,6 @@
 package dev.braid.broker.lane;
 
+import dev.braid.protocol.model.Records;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.LaneInfo;
@@ -50,7 +51,8 @@ final class CopiedLanes {
   /** Saves records that no producer's sequence has to admit. */
   static void add(List<ByteSlice> records, Lanes lanes, Lane lane, Entry entry, byte[] frame) {
     for (ByteSlice record : records) {
-      lane.add(entry, frame, record.from(), record.length(), lanes.clock());
+      long position = Records.position(frame, record.from(), record.length());
+      lane.add(entry, frame, record.from(), record.length(), position, lanes.clock());
       lanes.openSegment().onSaved(lanes.clock());
     }
   }

@@ -42,9 +42,8 @@ final class RowPrefetcher implements Batch.Visitor {
   }
 
   @Override
-  public void onAppend(
-      long id, long sequence, long floor, int digest, long stampMillis, int at, int length) {
-    Lane lane = lanes.get(id);
+  public void onAppend(Batch.Sequenced append, int at, int length) {
+    Lane lane = lanes.get(append.lane);
     long producer = Records.producer(frame, at);
     if (lane != null && (count == 0 || producer != producers[count - 1])) {
       tables[count] = lane.sequences();

@@ -34,9 +34,8 @@ public final class UnjudgedAppends implements Batch.Visitor {
   }
 
   @Override
-  public void onAppend(
-      long lane, long sequence, long floor, int digest, long stampMillis, int at, int length) {
-    onRecord(lane, at, length);
+  public void onAppend(Batch.Sequenced append, int at, int length) {
+    onRecord(append.lane, at, length);
   }
 
   @Override

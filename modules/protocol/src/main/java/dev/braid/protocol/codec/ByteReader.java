@@ -52,6 +52,14 @@ public final class ByteReader {
   }
 
   public long varint() {
+    if (at == end || bytes[at] < 0) {
+      return longVarint();
+    }
+    int only = bytes[at++];
+    return (only >>> 1) ^ -(only & 1);
+  }
+
+  private long longVarint() {
     long value = 0;
     for (int i = at, shift = 0; shift < 64; shift += 7) {
       if (i == end) {

@@ -56,7 +56,9 @@ public final class ByteWriter {
   }
 
   public ByteWriter int64(long value) {
-    return int32((int) (value >>> 32)).int32((int) value);
+    int at = claim(8);
+    BigEndian.putInt64(bytes, at, value);
+    return this;
   }
 
   /** Zigzag, then seven bits a byte, lowest first. */

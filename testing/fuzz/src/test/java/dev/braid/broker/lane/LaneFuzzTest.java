@@ -40,7 +40,7 @@ class LaneFuzzTest {
 
             @Override
             public void onAppend(
-                long lane, long sequence, long floor, int digest, long stamp, int at, int length) {
+                Batch.Sequenced append, int at, int length) {
               assertThat(at + length).isBetween(Entry.HEADER_BYTES, frame.length);
             }
 
