@@ -32,6 +32,7 @@ public final class Tail {
 
   private final ReplicaContext context;
   private final Folder folder;
+  private final Filler filler;
   private final List<Entry> entries;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final ArrayDeque<Long> syncsAskedAt = new ArrayDeque<>();
@@ -59,6 +60,7 @@ public final class Tail {
     Checkpoint checkpoint = recovery.checkpoint().orElseThrow();
     this.context = context;
     this.folder = folder;
+    this.filler = new Filler(folder);
     this.entries = new ArrayList<>(recovery.entries());
     this.base = checkpoint.point();
     this.segment = checkpoint.nextSegment();
@@ -158,7 +160,9 @@ public final class Tail {
     entry.at = at;
     entries.add(entry);
     cachedBytes += entry.length();
-    folder.write(Segment.logFile(segment), at, entry.frame);
+    String file = Segment.logFile(segment);
+    folder.write(file, at, entry.frame);
+    filler.onWritten(file, entry);
     writes++;
     movePast(entry);
   }
@@ -182,6 +186,7 @@ public final class Tail {
     }
     at = first.at;
     folder.truncate(Segment.logFile(segment), at);
+    filler.onTruncated();
     writes++;
     List<Entry> cut = entriesAfter(index - 1);
     cachedBytes -= cut.stream().filter(entry -> entry.frame != null).mapToLong(Entry::length).sum();

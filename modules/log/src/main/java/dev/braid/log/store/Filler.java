@@ -1,0 +1,63 @@
+package dev.braid.log.store;
+
+import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
+import java.util.Arrays;
+
+/**
+ * Writes filler ahead of a busy log's small entries. Their syncs then change neither the file's
+ * size nor its blocks, so the file system has only data to write. A closed segment has no filler.
+ * See journal/cheaper-syncs.md.
+ */
+final class Filler {
+  private static final int STEP_BYTES = 256 << 10;
+
+  /** A quiet log's segment stays small. */
+  private static final int FROM_BYTES = 4 * STEP_BYTES;
+
+  /** Writing the place of a larger entry twice would cost more than its sync saves. */
+  private static final int SMALL_ENTRY_BYTES = STEP_BYTES / 8;
+
+  /** Not zeros, which damage also leaves. As an entry's length, it is negative. */
+  private static final byte[] STEP = new byte[STEP_BYTES];
+
+  static {
+    Arrays.fill(STEP, (byte) 0xB7);
+  }
+
+  private final Folder folder;
+
+  /** Where the open segment's last filler ends; or 0. */
+  private int filledTo;
+
+  Filler(Folder folder) {
+    this.folder = folder;
+  }
+
+  void onWritten(String file, Entry entry) {
+    int end = entry.at + entry.length();
+    if (entry.closes()) {
+      if (filledTo > end) {
+        folder.truncate(file, end);
+      }
+      filledTo = 0;
+    } else if (end >= Math.max(filledTo, FROM_BYTES) && entry.length() <= SMALL_ENTRY_BYTES) {
+      folder.write(file, end, STEP);
+      filledTo = end + STEP_BYTES;
+    }
+  }
+
+  void onTruncated() {
+    filledTo = 0;
+  }
+
+  /** Whether the rest of a file of that size is nothing but filler. */
+  static boolean isAllFrom(Files files, String file, int from, long size) {
+    if (size - from > STEP_BYTES) {
+      return false;
+    }
+    byte[] rest = new byte[(int) (size - from)];
+    return files.read(file, from, rest, 0, rest.length)
+        && Arrays.equals(rest, 0, rest.length, STEP, 0, rest.length);
+  }
+}
