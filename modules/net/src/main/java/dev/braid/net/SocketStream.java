@@ -1,5 +1,7 @@
 package dev.braid.net;
 
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.ByteSlice;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.ReferenceCountUtil;
@@ -238,10 +240,13 @@ final class SocketStream {
   }
 
   /** Each frame goes behind its length. What the kernel does not take joins the backlog. */
-  void write(List<byte[]> frames, Buffers through) throws SSLException {
+  void write(List<ByteWriter> frames, Buffers through) throws SSLException {
     through.clear.clear();
-    for (byte[] frame : frames) {
-      put(frame, through);
+    for (ByteWriter frame : frames) {
+      through.clear.putInt(frame.size());
+      for (ByteSlice part : frame.parts()) {
+        put(part, through);
+      }
     }
     encryptAndSend(through);
   }
@@ -253,19 +258,18 @@ final class SocketStream {
     }
   }
 
-  private void put(byte[] frame, Buffers through) throws SSLException {
+  private void put(ByteSlice part, Buffers through) throws SSLException {
     ByteBuffer clear = through.clear;
-    clear.putInt(frame.length);
     int done = 0;
     do {
-      int count = Math.min(frame.length - done, Math.max(0, WRITE_BYTES - clear.position()));
-      clear.put(frame, done, count);
+      int count = Math.min(part.length() - done, Math.max(0, WRITE_BYTES - clear.position()));
+      clear.put(part.bytes(), part.from() + done, count);
       done += count;
       if (clear.position() >= WRITE_BYTES) {
         encryptAndSend(through);
         clear.clear();
       }
-    } while (done < frame.length);
+    } while (done < part.length());
   }
 
   private void encryptAndSend(Buffers through) throws SSLException {

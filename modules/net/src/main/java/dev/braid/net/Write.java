@@ -1,5 +1,6 @@
 package dev.braid.net;
 
+import dev.braid.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLException;
@@ -7,7 +8,7 @@ import javax.net.ssl.SSLException;
 /** The frames that wait on one connection. However many there are, they take one system call. */
 final class Write implements IoThreads.Job {
   private final NettyConnection connection;
-  private final List<byte[]> frames = new ArrayList<>(2);
+  private final List<ByteWriter> frames = new ArrayList<>(2);
   private long bytes;
   private SocketStream stream;
   private Throwable failure;
@@ -17,10 +18,10 @@ final class Write implements IoThreads.Job {
   }
 
   /** Returns the bytes that this adds. */
-  int add(byte[] frame) {
+  int add(ByteWriter frame) {
     frames.add(frame);
-    bytes += Integer.BYTES + frame.length;
-    return Integer.BYTES + frame.length;
+    bytes += Integer.BYTES + frame.size();
+    return Integer.BYTES + frame.size();
   }
 
   long bytes() {

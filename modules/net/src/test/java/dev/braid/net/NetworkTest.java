@@ -1,5 +1,7 @@
 package dev.braid.net;
 
+import dev.braid.protocol.codec.ByteWriter;
+import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -54,6 +56,16 @@ class NetworkTest {
     serve(Connection::send);
     List<byte[]> frames = frames(0, 1, 3, 100, 65_532, 65_536, 0, Limits.REQUEST_BYTES, 7);
     assertReceives(dial(new Address("localhost", address.port()), frames), frames);
+  }
+
+  @Test
+  void aFrameThatIsSentInPlaceIsItsPartsInOrder() throws Exception {
+    Function<byte[], ByteWriter> twice =
+        it -> new ByteWriter().int8(1).bytes(it).bytes(it, 1, it.length - 1).int8(2);
+    serve((connection, frame) -> connection.sendInPlace(twice.apply(frame)));
+    List<byte[]> frames = frames(1, 200, 131_064, 300_000, 5);
+    assertReceives(
+        dial(address, frames), frames.stream().map(twice).map(ByteWriter::finish).toList());
   }
 
   /** A node once crashed in a sort whose key followed the clock. */

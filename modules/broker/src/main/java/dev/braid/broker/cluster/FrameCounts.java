@@ -33,8 +33,8 @@ public final class FrameCounts {
     return request;
   }
 
-  public static void toClient(Marks marks, byte[] reply) {
-    marks.hit(TO_CLIENT, Reply.CODEC.kindOf(reply));
+  public static void toClient(Marks marks, Class<?> kind) {
+    marks.hit(TO_CLIENT, kind);
   }
 
   public static <T> T fromNode(Marks marks, T message) {

@@ -48,7 +48,7 @@ class FrameCountsTest {
   private void countOneOfEach() {
     FrameCounts.fromClient(marks, REQUEST);
     FrameCounts.fromClient(marks, RELAYED);
-    FrameCounts.toClient(marks, REPLY);
+    FrameCounts.toClient(marks, Reply.CODEC.kindOf(REPLY));
     FrameCounts.fromNode(marks, MESSAGE);
   }
 }

@@ -28,15 +28,17 @@ public final class ByteWriter {
   }
 
   public ByteWriter(int capacity) {
-    bytes = new byte[capacity];
+    this(new byte[capacity], 0);
+  }
+
+  private ByteWriter(byte[] bytes, int size) {
+    this.bytes = bytes;
+    this.size = size;
   }
 
   /** One that has written these bytes, which must not change. */
   public static ByteWriter holding(byte[] written) {
-    ByteWriter out = new ByteWriter(0);
-    out.bytes = written;
-    out.size = written.length;
-    return out;
+    return new ByteWriter(written, written.length);
   }
 
   public int size() {
@@ -119,6 +121,19 @@ public final class ByteWriter {
   /** As {@link #finish}, but with no copy to trim it. */
   public ByteSlice slice() {
     return loans.isEmpty() ? new ByteSlice(bytes, 0, size) : ByteSlice.of(finish());
+  }
+
+  /** As {@link #finish}, in parts that are not copied. */
+  public List<ByteSlice> parts() {
+    List<ByteSlice> parts = new ArrayList<>(2 * loans.size() + 1);
+    int from = 0;
+    for (Loan loan : loans) {
+      parts.add(new ByteSlice(bytes, from, loan.at - from));
+      parts.add(new ByteSlice(loan.source, loan.from, loan.length));
+      from = loan.at;
+    }
+    parts.add(new ByteSlice(bytes, from, size - from));
+    return parts;
   }
 
   /** What was written. The writer must not be used again. */

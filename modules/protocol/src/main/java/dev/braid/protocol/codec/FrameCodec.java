@@ -52,12 +52,17 @@ public final class FrameCodec<T> extends Codec<T> {
   }
 
   public byte[] encode(T value, int format) {
-    if (format == Format.FIRST_ROLLING) {
-      return encode(value);
+    return written(value, format).finish();
+  }
+
+  /** As {@link #encode}, with its large arrays yet to be copied. */
+  public ByteWriter written(T value, int format) {
+    ByteWriter out = new ByteWriter();
+    if (format != Format.FIRST_ROLLING) {
+      out.int8(MARK).int8(format);
     }
-    ByteWriter out = new ByteWriter().int8(MARK).int8(format);
     in(format).write(out, value);
-    return out.finish();
+    return out;
   }
 
   /** Whether the value can be written in that format. */

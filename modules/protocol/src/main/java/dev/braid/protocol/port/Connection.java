@@ -1,5 +1,6 @@
 package dev.braid.protocol.port;
 
+import dev.braid.protocol.codec.ByteWriter;
 import java.util.Optional;
 
 /** An ordered stream of frames in each direction, which may break at any point. */
@@ -13,6 +14,14 @@ public interface Connection {
   /** The same, but the turn's other connections are written first. Hundreds take milliseconds. */
   default void sendLast(byte[] frame) {
     send(frame);
+  }
+
+  /**
+   * As {@link #send}, but a real socket takes large arrays from where they are. So none that was
+   * given to the writer may ever change.
+   */
+  default void sendInPlace(ByteWriter frame) {
+    send(frame.finish());
   }
 
   /**

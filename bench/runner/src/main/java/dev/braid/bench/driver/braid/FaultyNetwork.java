@@ -1,5 +1,6 @@
 package dev.braid.bench.driver.braid;
 
+import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Ids;
@@ -96,12 +97,17 @@ final class FaultyNetwork {
 
     @Override
     public void send(byte[] frame) {
+      sendInPlace(ByteWriter.holding(frame));
+    }
+
+    @Override
+    public void sendInPlace(ByteWriter frame) {
       if (impairments.isMuteTo(otherEnd)) {
         lostOutgoing = true;
       } else if (lostOutgoing) {
         real.close();
       } else {
-        real.send(frame);
+        real.sendInPlace(frame);
       }
     }
 
