@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -33,7 +35,10 @@ final class IoThreads {
   private static final int LOADED_DIVISOR = 4;
 
   /** A batch is cut here, or once its bytes are not few, so that the threads share a large turn. */
-  private static final int BATCH_SOCKETS = 4 * FEW_SOCKETS;
+  static final int BATCH_SOCKETS = 48;
+
+  /** More batches than the answers to an entry fill. So none waits for ever. */
+  private static final int MOST_OVERTAKEN = 32;
 
   private final ExecutorService threads;
   private final ThreadLocal<SocketStream.Buffers> buffers;
@@ -41,6 +46,7 @@ final class IoThreads {
   private final Queue<List<Job>> done = new ConcurrentLinkedQueue<>();
   private final Runnable finishDone = this::finishDone;
   private int unfinishedBatches;
+  private long batches;
 
   IoThreads(int count, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
@@ -50,12 +56,30 @@ final class IoThreads {
       unused.add(new SocketStream.Buffers());
     }
     this.buffers = ThreadLocal.withInitial(unused::remove);
-    this.threads = Executors.newFixedThreadPool(count, new DefaultThreadFactory("braid-io", true));
+    this.threads = new ThreadPoolExecutor(count, count, 0, TimeUnit.SECONDS, new PriorityBlockingQueue<>(), new DefaultThreadFactory("braid-io", true));
   }
 
   /** Empties the queue, and writes to each of its connections, on the loop or on a thread. */
-  void write(Queue<NettyConnection> waiting, NettyLoop loop) {
-    int divisor = loop.isLoaded() ? LOADED_DIVISOR : 1;
+  void writeToClients(Queue<NettyConnection> waiting, NettyLoop loop) {
+    write(waiting, loop, loop.isLoaded() ? LOADED_DIVISOR : 1, false);
+  }
+
+  /** The same. Commits wait for these, so only a loaded loop gives any away, and then few. */
+  void writeToPeers(Queue<NettyConnection> waiting, NettyLoop loop) {
+    if (loop.isLoaded() && waiting.size() > FEW_SOCKETS) {
+      write(waiting, loop, 1, true);
+    }
+    while (!waiting.isEmpty()) {
+      Write write = waiting.remove().beginWrite();
+      if (write != null && loop.isLoaded() && write.bytes() > FEW_BYTES) {
+        submit(List.of(write), loop, true);
+      } else if (write != null) {
+        runHere(List.of(write), loop);
+      }
+    }
+  }
+
+  private void write(Queue<NettyConnection> waiting, NettyLoop loop, int divisor, boolean urgent) {
     boolean areMany = waiting.size() > FEW_SOCKETS / divisor;
     while (!waiting.isEmpty()) {
       List<Job> batch = new ArrayList<>(Math.min(waiting.size(), BATCH_SOCKETS));
@@ -68,19 +92,20 @@ final class IoThreads {
         }
       }
       if (areMany || bytes > FEW_BYTES / divisor) {
-        submit(batch, loop);
+        submit(batch, loop, urgent);
       } else {
         runHere(batch, loop);
       }
     }
   }
 
-  void submit(List<Job> batch, NettyLoop loop) {
+  /** An urgent batch overtakes others that are waiting. */
+  void submit(List<Job> batch, NettyLoop loop, boolean urgent) {
     if (threads.isShutdown()) {
       runHere(batch, loop);
     } else {
       unfinishedBatches++;
-      threads.execute(new Batch(batch, loop));
+      threads.execute(new Batch(batch, loop, batches++ - (urgent ? MOST_OVERTAKEN : 0)));
     }
   }
 
@@ -105,13 +130,20 @@ final class IoThreads {
     threads.shutdown();
   }
 
-  private final class Batch implements Runnable {
+  private final class Batch implements Runnable, Comparable<Batch> {
     private final List<Job> jobs;
     private final NettyLoop loop;
+    private final long place;
 
-    Batch(List<Job> jobs, NettyLoop loop) {
+    Batch(List<Job> jobs, NettyLoop loop, long place) {
       this.jobs = jobs;
       this.loop = loop;
+      this.place = place;
+    }
+
+    @Override
+    public int compareTo(Batch other) {
+      return Long.compare(place, other.place);
     }
 
     @Override

@@ -17,9 +17,7 @@ final class ReadAhead {
   /** Past this the loop reads for itself, so a principal that fills it shuts nobody out. */
   private static final long NODE_BYTES = 4 << 20;
 
-  /** A batch leaves with so many sockets, or after so long. */
-  private static final int BATCH_SOCKETS = 48;
-
+  /** A batch leaves when it is full, or after so long. */
   private static final long GATHER_NANOS = Clock.MILLISECOND;
 
   private final IoThreads threads;
@@ -47,12 +45,12 @@ final class ReadAhead {
         || !stream.mayReadAhead(SOCKET_BYTES)) {
       return null;
     } else if (gathering == null) {
-      gathering = new ArrayList<>(BATCH_SOCKETS);
+      gathering = new ArrayList<>(IoThreads.BATCH_SOCKETS);
       loop.schedule(GATHER_NANOS, new Departure(this, gathering, loop));
     }
     Read read = new Read(this, connection, stream);
     gathering.add(read);
-    if (gathering.size() == BATCH_SOCKETS) {
+    if (gathering.size() == IoThreads.BATCH_SOCKETS) {
       submit(loop);
     }
     return read;
@@ -61,7 +59,7 @@ final class ReadAhead {
   private void submit(NettyLoop loop) {
     List<IoThreads.Job> batch = gathering;
     gathering = null;
-    threads.submit(batch, loop);
+    threads.submit(batch, loop, true);
   }
 
   private record Departure(ReadAhead owner, Object batch, NettyLoop loop) implements Runnable {

@@ -41,14 +41,13 @@ final class SocketWork {
   }
 
   void write() {
-    if (clients != null && loop.isLoaded()) {
-      clients.ioThreads().write(toWrite, loop);
+    if (clients != null) {
+      clients.ioThreads().writeToPeers(toWrite, loop);
+      clients.ioThreads().writeToClients(clients.writes().waiting, loop);
+      return;
     }
     while (!toWrite.isEmpty()) {
       toWrite.remove().write();
-    }
-    if (clients != null) {
-      clients.ioThreads().write(clients.writes().waiting, loop);
     }
   }
 
