@@ -93,11 +93,15 @@ public sealed class Codec<T> permits FrameCodec {
 
   /** The member of a union that these bytes begin as; or the union, if none. It decodes nothing. */
   public Class<?> kindOf(byte[] bytes) {
-    return kindOf(ByteSlice.of(bytes));
+    return kindOf(bytes, 0, bytes.length);
   }
 
   public Class<?> kindOf(ByteSlice slice) {
-    return slice.length() == 0 ? type : kinds[slice.bytes()[slice.from()] & 0xFF];
+    return kindOf(slice.bytes(), slice.from(), slice.length());
+  }
+
+  Class<?> kindOf(byte[] bytes, int from, int length) {
+    return length == 0 ? type : kinds[bytes[from] & 0xFF];
   }
 
   public byte[] encode(T value) {

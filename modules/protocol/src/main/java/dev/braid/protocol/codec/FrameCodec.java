@@ -94,8 +94,9 @@ public final class FrameCodec<T> extends Codec<T> {
   }
 
   @Override
-  public Class<?> kindOf(ByteSlice frame) {
-    return super.kindOf(isMarked(frame) ? unmarked(frame) : frame);
+  Class<?> kindOf(byte[] bytes, int from, int length) {
+    int mark = isMarked(bytes, from, length) ? MARK_BYTES : 0;
+    return super.kindOf(bytes, from + mark, length - mark);
   }
 
   public static int formatOf(ByteSlice frame) {
@@ -111,7 +112,11 @@ public final class FrameCodec<T> extends Codec<T> {
   }
 
   private static boolean isMarked(ByteSlice frame) {
-    return frame.length() >= MARK_BYTES && frame.bytes()[frame.from()] == (byte) MARK;
+    return isMarked(frame.bytes(), frame.from(), frame.length());
+  }
+
+  private static boolean isMarked(byte[] bytes, int from, int length) {
+    return length >= MARK_BYTES && bytes[from] == (byte) MARK;
   }
 
   private static ByteSlice unmarked(ByteSlice frame) {
