@@ -13,7 +13,6 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -38,11 +37,14 @@ public record Cursor(
     @Since(4) List<Hold> holds) {
   /** Everything below this has been handled, or is in the dead-letter topic. */
   public long offset() {
-    return LongStream.concat(
-            slices.stream().mapToLong(Slice::offset),
-            parking.subKeys().stream().mapToLong(ParkedSubKey::offset))
-        .min()
-        .orElseThrow();
+    long least = slices.getFirst().offset();
+    for (Slice slice : slices) {
+      least = Math.min(least, slice.offset());
+    }
+    for (ParkedSubKey parked : parking.subKeys()) {
+      least = Math.min(least, parked.offset());
+    }
+    return least;
   }
 
   /** The offset of the slice that covers a position. */

@@ -92,12 +92,12 @@ public record HotLaneDetector(Meter meter, double perMessage, double perByte) {
    * the others. A lane of one key meets the bursts that follow splits and stalls.
    */
   public Optional<Alarm> alarm(boolean shared) {
-    boolean sudden = shared && growth() > SUDDEN_FACTOR;
+    boolean sudden = shared && hasGrownSuddenly();
     double slope = sudden ? ramp() : 0;
-    return (sudden ? cliff() : Optional.<Alarm>empty())
-        .or(() -> sustained(shared, sudden, slope))
-        .or(() -> rising(slope))
-        .or(this::heldUp);
+    Optional<Alarm> alarm = sudden ? cliff() : Optional.empty();
+    alarm = alarm.isPresent() ? alarm : sustained(shared, sudden, slope);
+    alarm = alarm.isPresent() || slope == 0 ? alarm : rising(slope);
+    return alarm.isPresent() ? alarm : heldUp();
   }
 
   /** One step is enough, if it had far too much and is no mere batch. */
@@ -110,8 +110,9 @@ public record HotLaneDetector(Meter meter, double perMessage, double perByte) {
 
   private Optional<Alarm> sustained(boolean shared, boolean sudden, double slope) {
     for (Span span : SPANS) {
-      if (Math.min(surely(0, span.steps), surely(span.steps, span.steps)) > span.limit
-          && (span.steps >= LONG_STEPS || sudden)) {
+      if ((span.steps >= LONG_STEPS || sudden)
+          && surely(0, span.steps) > span.limit
+          && surely(span.steps, span.steps) > span.limit) {
         double heat = Math.max(over(0, span.steps), over(span.steps, span.steps));
         double rise = span.steps == LONG_STEPS ? Math.max(slope, slope(LONG_STEPS)) : slope;
         return Optional.of(
@@ -128,7 +129,7 @@ public record HotLaneDetector(Meter meter, double perMessage, double perByte) {
   /** Not too much yet, but it soon will be. */
   private Optional<Alarm> rising(double slope) {
     double now = over(0, SLOPE_STEPS);
-    if (slope == 0 || now <= SLOPE_FROM || now + slope * SOON_SECONDS <= SOON_LIMIT) {
+    if (now <= SLOPE_FROM || now + slope * SOON_SECONDS <= SOON_LIMIT) {
       return Optional.empty();
     }
     String reason = describe(now, SLOPE_STEPS) + ", and rising";
@@ -189,29 +190,23 @@ public record HotLaneDetector(Meter meter, double perMessage, double perByte) {
   }
 
   /**
-   * How many times its usual load the lane has now. A lane that is already warm swings widely from
+   * Whether it has many times the load of each half second of the last few. A lane that is already warm swings widely from
    * moment to moment on a busy machine, so only longer spans can say that it has grown.
    */
-  private double growth() {
+  private boolean hasGrownSuddenly() {
     if (meter.age() < 3 * LONG_STEPS) {
       // Nothing is usual yet, in a new lane or under a new leader. But a birth's burst is over.
-      return meter.age() > Meter.NEWBORN_STEPS ? Double.MAX_VALUE : 0;
+      return meter.age() > Meter.NEWBORN_STEPS;
     }
-    return over(0, 2) / Math.max(usual(), Double.MIN_NORMAL);
-  }
-
-  /** The busiest half second of the last few, leaving out the present moment. */
-  private double usual() {
-    double usual = 0;
+    double now = over(0, 2);
     for (int ago = LONG_STEPS; ago < 10 * LONG_STEPS; ago += 2 * LONG_STEPS) {
-      usual =
-          Math.max(
-              usual,
-              Math.max(
-                  over(ago, 2 * LONG_STEPS),
-                  meter.saved(ago, 2 * LONG_STEPS) * perMessage / seconds(2 * LONG_STEPS)));
+      double saved = meter.saved(ago, 2 * LONG_STEPS) * perMessage / seconds(2 * LONG_STEPS);
+      double usual = Math.max(over(ago, 2 * LONG_STEPS), saved);
+      if (now / Math.max(usual, Double.MIN_NORMAL) <= SUDDEN_FACTOR) {
+        return false;
+      }
     }
-    return usual;
+    return true;
   }
 
   /** Over the last two seconds. */

@@ -5,7 +5,6 @@ import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Records;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -100,11 +99,14 @@ final class Sample {
   }
 
   double heaviestShare() {
-    Map<Long, Long> counts =
-        Arrays.stream(latest(POSITIONS))
-            .mapToObj(Position::keyStart)
-            .collect(Collectors.groupingBy(key -> key, Collectors.counting()));
-    return count == 0 ? 0 : (double) Collections.max(counts.values()) / Math.min(count, POSITIONS);
+    long[] sorted = Arrays.copyOf(positions, (int) Math.min(count, POSITIONS));
+    Arrays.sort(sorted);
+    int most = 0;
+    for (int i = 0; i < sorted.length; i++) {
+      // A key's positions are now side by side.
+      most += Position.keyStart(sorted[i]) == Position.keyStart(sorted[i - most]) ? 1 : 0;
+    }
+    return count == 0 ? 0 : (double) most / sorted.length;
   }
 
   /** The key that has most of them, if any does: Boyer and Moore's vote. */

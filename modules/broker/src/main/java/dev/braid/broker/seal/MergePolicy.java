@@ -205,9 +205,9 @@ final class MergePolicy {
   private double heatOf(Lane lane, long costNanos, int steps) {
     Meter meter = meters.of(lane);
     HotLaneDetector detector = HotLaneDetector.of(meter, costNanos, context.tuning());
-    return Math.max(
-        detector.whenSliced(context.tuning()).latest(steps),
-        detector.latest(steps) * meter.heaviestShare());
+    double sliced = detector.whenSliced(context.tuning()).latest(steps);
+    double whole = detector.latest(steps);
+    return whole <= sliced ? sliced : Math.max(sliced, whole * meter.heaviestShare());
   }
 
   private boolean isReady(Lane lane, long quietSince) {
