@@ -17,8 +17,8 @@ public final class ArrivingFrame {
   final Client client;
   final AppendsReader in;
   long redirectsLeft = MOST_REDIRECTS;
-  private final List<Proposals.Pending> inPlace = new ArrayList<>();
-  private long countedBytes;
+  private final List<Proposals.Pending> prompt = new ArrayList<>();
+  private final List<Proposals.Pending> deferred = new ArrayList<>();
 
   public ArrivingFrame(Client client, AppendsReader in) {
     this.client = client;
@@ -39,26 +39,26 @@ public final class ArrivingFrame {
     return in.leftMillis() != 0 && in.waitedMillis() + client.relayMillis() <= PROMPT_MILLIS;
   }
 
-  /** One that is deferred may wait long after the rest have gone. */
-  void onQueued(Proposals.Pending append, boolean deferred) {
-    if (deferred) {
-      append.detach();
-    } else {
-      inPlace.add(append);
-      countedBytes += Proposals.bytesOf(append);
-    }
+  void onQueued(Proposals.Pending append, boolean isDeferred) {
+    (isDeferred ? deferred : prompt).add(append);
   }
 
-  /**
-   * One log has taken its appends. Its limits count only their records, so those stay in the
-   * frame's array only if they are most of it.
-   */
+  /** One log has taken its appends. Those that are deferred may wait long after the rest. */
   void onLogDone() {
+    detachUnlessMost(prompt);
+    detachUnlessMost(deferred);
+  }
+
+  /** A log's limits count only records, so those keep the frame's array only if they fill it. */
+  private void detachUnlessMost(List<Proposals.Pending> appends) {
+    long countedBytes = 0;
+    for (Proposals.Pending append : appends) {
+      countedBytes += Proposals.bytesOf(append);
+    }
     int arrayBytes = in.bytes().length;
     if (countedBytes < arrayBytes - arrayBytes / 8) {
-      inPlace.forEach(Proposals.Pending::detach);
+      appends.forEach(Proposals.Pending::detach);
     }
-    inPlace.clear();
-    countedBytes = 0;
+    appends.clear();
   }
 }

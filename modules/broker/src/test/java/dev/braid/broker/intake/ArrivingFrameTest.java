@@ -55,6 +55,14 @@ class ArrivingFrameTest {
     assertAlone(small);
   }
 
+  @Test
+  void aFrameThatIsDeferredWholeIsNotCopied() {
+    frame.onQueued(small, true);
+    frame.onQueued(large, true);
+    frame.onLogDone();
+    assertThat(small.bytes()).isSameAs(in.bytes()).isSameAs(large.bytes());
+  }
+
   private static void assertAlone(Proposals.Pending append) {
     assertThat(append.bytes()).hasSize(append.length);
     Records.validate(append.bytes(), append.recordAt(), append.length);
