@@ -37,13 +37,14 @@ public record Cursor(
     @Since(4) List<Hold> holds) {
   /** Everything below this has been handled, or is in the dead-letter topic. */
   public long offset() {
-    long least = slices.getFirst().offset();
+    long least = Long.MAX_VALUE;
     for (Slice slice : slices) {
       least = Math.min(least, slice.offset());
     }
     for (ParkedSubKey parked : parking.subKeys()) {
       least = Math.min(least, parked.offset());
     }
+    check(least != Long.MAX_VALUE, "a cursor has a slice");
     return least;
   }
 
