@@ -83,8 +83,8 @@ final class Disks {
     try (RandomAccessFile bytes = new RandomAccessFile(file, "rw")) {
       long at = 0;
       int old = 0;
-      // Zeros are likely to be space set aside, not data.
-      for (int tries = 0; tries < 1_000 && old == 0; tries++) {
+      // Zeros, and the filler of an open segment, are likely to be space set aside, not data.
+      for (int tries = 0; tries < 1_000 && (old == 0 || old == 0xB7); tries++) {
         at = random.nextLong(1 + (bytes.length() - 1) * 9 / 10);
         bytes.seek(at);
         old = bytes.read();
