@@ -34,9 +34,9 @@ Records and log entries keep their bytes, so stored data needs no migration.
 | 2. [A flat producer](flat-producer.md) | Built, with no ring. It halves a fat producer's CPU, and gains a thin one nothing |
 | 3. [One connection while a key is split](relays.md#one-connection-while-a-key-is-split) | Lost again, and is kept as a patch |
 | 4. [The loop works its own sockets](loop-sockets.md) | Built. It saves CPU, and [lengthens the tail with TLS](bugs/slow-sale-with-tls.md) |
-| 5. [A slower commit pace](batch-frames.md#what-each-change-gains), and [cheaper syncs](loop-sockets.md#syncs-stay-as-they-are) | Only the pace was built |
+| 5. [A slower commit pace](batch-frames.md#what-each-change-gains), and [cheaper syncs](cheaper-syncs.md) | Built; the syncs after the runs below |
 | 6. [Workers decode lazily](delivery-cost.md) | Built |
-| 7. Several loops in a node | Not built |
+| 7. [Several loops in a node](several-loops.md) | Not built. After the runs below, a loaded loop got helpers instead |
 
 ## What it achieved
 

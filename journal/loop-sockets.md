@@ -81,7 +81,7 @@ They were lowered because [a sale takes every rare branch at once](sudden-events
 The clients' flags were the same in both rows, so over half of the gain in `steady` is probably the VM's noise. In `cliff` the compilers took twice as much, and four of its five seconds were worse.
 The default limits on inlining, in nodes and clients, gave 29.9 and 35.7 against 30.1 and 37.6, and a node was 94 MB larger.
 
-## Syncs stay as they are
+## What a sync costs
 
 The disk's threads take a third of a node's CPU in `steady`: 60% of that in the sync, 18% in the write, and 11% in waiting for the next. A small C program appended 7 KB at a time, on ext4 with no journal. Three runs of each, in µs of CPU a sync:
 
@@ -95,7 +95,7 @@ The disk's threads take a third of a node's CPU in `steady`: 60% of that in the 
 | direct writes to a reused file | 48 to 57 | |
 
 Allocating ahead needs no new format, but saves 4 to 9% once files are written side by side, and takes space that no budget counts.
-The last two save half or more, since a sync then writes no inode. But a segment would no longer end where its file does. That changes recovery, repair and export, and was not built.
+The last two save half or more, since a sync then writes no inode. But a segment would no longer end where its file does. The first of them [was built later](cheaper-syncs.md).
 
 ## Wrong guesses
 

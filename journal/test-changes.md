@@ -1071,6 +1071,10 @@ None of the five excuses gained a planted violation. The reading of `Fence.withh
 
 `BadInputIT` expected `UNSUPPORTED_VERSION` for a hello of version 99. A later client is now welcomed at the cluster's version, so that test sends version 5, and expects the same goodbye.
 
+## Filler in open segments
+
+The benchmark's `corrupt` avoided zeros, as space that is set aside. It now avoids the filler's byte too, so that it still strikes data. Nobody else has checked this yet.
+
 ## A simulated CPU reads clients after peers
 
 `Machine.limitCpu` had one queue for all events. It now reads clients' frames for half a millisecond in each turn, as a real node does. That changes the machines of `SealedBacklogTest`, `SlowLeaderTest`, `SplitNewsTest` and the scorecard's loads that are short of CPU.
