@@ -114,7 +114,7 @@ final class Dialer implements Network {
         done -> {
           if (done.isSuccess()) {
             Channel socket = opened.getNow();
-            connection.dialledFrom = socket.localAddress();
+            connection.dial.from = socket.localAddress();
             socket.closeFuture().addListener(closed -> loop.later(connection::onClosed));
             use.accept(socket);
           } else if (!done.isCancelled()) {
@@ -130,14 +130,15 @@ final class Dialer implements Network {
 
   @Override
   public void onSeenAs(Connection dialled, long end) {
-    machineNumber = MachineNumber.of(((NettyConnection) dialled).dialledFrom, end);
+    machineNumber = MachineNumber.of(((NettyConnection) dialled).dial.from, end);
   }
 
   private static void fail(Address address, NettyConnection connection, Throwable cause) {
     String why =
         cause instanceof UnknownHostException ? "unknown host" : String.valueOf(cause.getMessage());
     report(address, why);
-    connection.onDialFailed(why);
+    connection.dial.failure = Optional.of(why);
+    connection.onClosed();
   }
 
   private static void report(Address address, String why) {

@@ -1,0 +1,17 @@
+package dev.braid.broker.cluster;
+
+import dev.braid.log.LogMessage;
+import dev.braid.protocol.codec.ByteWriter;
+
+/** Encodes messages for {@link dev.braid.protocol.port.Connection#sendInPlace}. */
+final class PeerFrames {
+  private PeerFrames() {}
+
+  /** Only entries, which never change, stay where they are. */
+  static ByteWriter of(PeerMessage message, int format) {
+    ByteWriter frame = PeerMessage.CODEC.written(message, format);
+    boolean hasEntries =
+        message instanceof PeerMessage.OfLog it && it.message() instanceof LogMessage.Append;
+    return hasEntries ? frame : ByteWriter.holding(frame.finish());
+  }
+}
