@@ -56,7 +56,14 @@ final class IoThreads {
       unused.add(new SocketStream.Buffers());
     }
     this.buffers = ThreadLocal.withInitial(unused::remove);
-    this.threads = new ThreadPoolExecutor(count, count, 0, TimeUnit.SECONDS, new PriorityBlockingQueue<>(), new DefaultThreadFactory("braid-io", true));
+    this.threads =
+        new ThreadPoolExecutor(
+            count,
+            count,
+            0,
+            TimeUnit.SECONDS,
+            new PriorityBlockingQueue<>(),
+            new DefaultThreadFactory("braid-io", true));
   }
 
   /** Empties the queue, and writes to each of its connections, on the loop or on a thread. */

@@ -1,7 +1,7 @@
 package dev.braid.net;
 
-import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.codec.ByteWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.ReferenceCountUtil;

@@ -4,7 +4,6 @@ import static dev.braid.protocol.model.NodeReport.Count.FRAMES;
 
 import dev.braid.log.Marks;
 import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 
 /**

@@ -1,9 +1,9 @@
 package dev.braid.broker.lane;
 
-import dev.braid.protocol.model.Records;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Records;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -190,8 +190,9 @@ public record HotLaneDetector(Meter meter, double perMessage, double perByte) {
   }
 
   /**
-   * Whether it has many times the load of each half second of the last few. A lane that is already warm swings widely from
-   * moment to moment on a busy machine, so only longer spans can say that it has grown.
+   * Whether it has many times the load of each half second of the last few. A lane that is already
+   * warm swings widely from moment to moment on a busy machine, so only longer spans can say that
+   * it has grown.
    */
   private boolean hasGrownSuddenly() {
     if (meter.age() < 3 * LONG_STEPS) {

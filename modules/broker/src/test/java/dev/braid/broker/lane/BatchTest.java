@@ -1,18 +1,18 @@
 package dev.braid.broker.lane;
 
-import java.util.Random;
-import java.util.ArrayList;
-import dev.braid.protocol.wire.AppendsWriter;
-import dev.braid.protocol.wire.AppendsReader;
-import dev.braid.protocol.model.Records;
-import dev.braid.protocol.model.Message;
-import dev.braid.protocol.model.MessageId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.Format;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.wire.AppendsReader;
+import dev.braid.protocol.wire.AppendsWriter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class BatchTest {
@@ -74,7 +74,8 @@ class BatchTest {
             long digest = it.digest;
             long position = it.position(entry, at, length);
             long term = it.digestTerm(entry, at, length);
-            read.add(List.of(it.lane, it.sequence, it.floor, it.stampMillis, digest, position, term));
+            read.add(
+                List.of(it.lane, it.sequence, it.floor, it.stampMillis, digest, position, term));
           }
 
           @Override

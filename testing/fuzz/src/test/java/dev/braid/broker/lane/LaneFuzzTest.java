@@ -39,8 +39,7 @@ class LaneFuzzTest {
             public void onClock(LogClock clock) {}
 
             @Override
-            public void onAppend(
-                Batch.Sequenced append, int at, int length) {
+            public void onAppend(Batch.Sequenced append, int at, int length) {
               assertThat(at + length).isBetween(Entry.HEADER_BYTES, frame.length);
             }
 
