@@ -1110,3 +1110,7 @@ That mark now ends before the nodes start, as in the other timetables. The fault
 ## The benchmark in the archive
 
 `CommandLineIT` expected `braid bench` to be missing from a release. It is there now, so the test expects that of `braid sim`.
+
+## A Snappy block that declares two gigabytes
+
+`KafkaBadInputIT` expected `MESSAGE_TOO_LARGE` for a block of seven bytes that declares 2 GB. The updated Snappy library sees that seven bytes cannot hold so much, so the answer is now `INVALID_RECORD`, and the test expects exactly that. Nothing may be stored, as before, and a sound block of 20 MB is still too large.

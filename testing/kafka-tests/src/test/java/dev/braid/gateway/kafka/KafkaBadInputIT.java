@@ -70,8 +70,6 @@ class KafkaBadInputIT {
     for (String codec : List.of("gzip", "snappy", "lz4", "zstd")) {
       batches.add(records(codec, new SimpleRecord(new byte[20 << 20])));
     }
-    byte[] declaresTwoGigabytes = {-1, -1, -1, -1, 7, 0, 0};
-    batches.add(batch(CompressionType.SNAPPY, 1, declaresTwoGigabytes));
     batches.add(batch(CompressionType.ZSTD, 1, Zstd.compress(new byte[200 << 20], 1)));
     batches.add(batch(CompressionType.NONE, Integer.MAX_VALUE, new byte[10]));
     batches.add(records("zstd", new SimpleRecord(0, (byte[]) null, null, headers(1_000_000))));
@@ -82,6 +80,11 @@ class KafkaBadInputIT {
       try (RawClient client = connect()) {
         assertThat(client.produce(topic, batch)).containsOnly(Errors.MESSAGE_TOO_LARGE);
       }
+    }
+    byte[] declaresTwoGigabytes = {-1, -1, -1, -1, 7, 0, 0};
+    try (RawClient client = connect()) {
+      assertThat(client.produce(topic, batch(CompressionType.SNAPPY, 1, declaresTwoGigabytes)))
+          .containsOnly(Errors.INVALID_RECORD);
     }
     assertThat(cluster.stored(topic)).isEmpty();
   }
