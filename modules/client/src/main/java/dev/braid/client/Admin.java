@@ -157,10 +157,23 @@ public interface Admin extends AutoCloseable {
    * Swears that the disk of the node at this address is not an old copy. A false oath can lose
    * messages.
    */
-  void vouch(Address node, String reason);
+  default void vouch(Address node, String reason) {
+    vouch(node, reason, List.of());
+  }
 
   /** The same for the node with this ID, and for no other that has taken its last known address. */
-  void vouch(int node, String reason);
+  default void vouch(int node, String reason) {
+    vouch(node, reason, List.of());
+  }
+
+  /**
+   * Also swears that the nodes in {@code stopped} are off or have restarted, and are not just cut
+   * off. A replica that last worked with one node alone otherwise waits for that node.
+   */
+  void vouch(Address node, String reason, List<Integer> stopped);
+
+  /** The same for the node with this ID. */
+  void vouch(int node, String reason, List<Integer> stopped);
 
   @Override
   void close();

@@ -249,12 +249,12 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
-  public void vouch(Address node, String reason) {
-    vouchAt(node, new Operation.Vouch(0, Ids.NO_NODE, reason));
+  public void vouch(Address node, String reason, List<Integer> stopped) {
+    vouchAt(node, new Operation.Vouch(0, Ids.NO_NODE, reason, stopped));
   }
 
   @Override
-  public void vouch(int node, String reason) {
+  public void vouch(int node, String reason, List<Integer> stopped) {
     ClusterView view = cachedCluster();
     Address address =
         view.nodes().stream()
@@ -265,7 +265,7 @@ final class BlockingAdmin implements Admin {
                 () ->
                     new IllegalArgumentException(
                         "node " + node + " is not known; give its address"));
-    vouchAt(address, new Operation.Vouch(view.clusterId(), node, reason));
+    vouchAt(address, new Operation.Vouch(view.clusterId(), node, reason, stopped));
   }
 
   private void vouchAt(Address address, Operation.Vouch vouch) {

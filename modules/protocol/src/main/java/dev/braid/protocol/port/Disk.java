@@ -18,4 +18,8 @@ public interface Disk {
 
   /** Cheap, and perhaps a second out of date. */
   long freeBytes();
+
+  Memos memos();
+
+  Processes processes();
 }

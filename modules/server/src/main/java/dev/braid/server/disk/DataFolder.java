@@ -39,11 +39,13 @@ final class DataFolder implements AutoCloseable {
   /** On Linux, this leads to the folder that was locked, whatever becomes of its name. */
   final Path path;
 
+  final int node;
   private final int descriptor;
   private FileChannel lock;
   private Object identity;
 
-  private DataFolder(Path name) {
+  private DataFolder(Path name, int node) {
+    this.node = node;
     this.name = name;
     this.descriptor = Kernel.hold(name);
     Path held = Path.of("/proc/self/fd/" + descriptor);
@@ -54,7 +56,7 @@ final class DataFolder implements AutoCloseable {
   static DataFolder lock(Path folder, int node) throws IOException {
     Path name = folder.toAbsolutePath().normalize();
     Folders.createDurably(name);
-    DataFolder data = new DataFolder(name);
+    DataFolder data = new DataFolder(name, node);
     try {
       data.takeLock();
       data.requireOwner(node);
@@ -121,6 +123,11 @@ final class DataFolder implements AutoCloseable {
 
   private static Object identityOf(Path folder) throws IOException {
     return Files.readAttributes(folder.resolve(LOCK), BasicFileAttributes.class).fileKey();
+  }
+
+  /** No other folder on this machine has it while this one is locked, not even a copy. */
+  String identity() {
+    return String.valueOf(identity);
   }
 
   /** False once it has been moved, emptied, unmounted or mounted over. */

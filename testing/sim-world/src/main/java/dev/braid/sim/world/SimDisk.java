@@ -4,6 +4,7 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Folder;
+import dev.braid.protocol.port.Processes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,10 @@ public final class SimDisk implements Disk {
   /** The whole disk at one moment, to be rolled back to. */
   public static final class Backup {
     private final NavigableMap<String, NavigableMap<String, SimFile>> folders;
+    private final List<Long> ended;
 
-    private Backup(NavigableMap<String, NavigableMap<String, SimFile>> folders) {
+    private Backup(NavigableMap<String, NavigableMap<String, SimFile>> folders, List<Long> ended) {
+      this.ended = ended;
       this.folders = folders;
     }
   }
@@ -41,6 +44,8 @@ public final class SimDisk implements Disk {
   private final World world;
   private final Machine machine;
   private final Dice dice;
+  private final SimMemos memos;
+  final SimProcesses processes;
   private NavigableMap<String, NavigableMap<String, SimFile>> folders = new TreeMap<>();
   private Consumer<byte[]> onDurable = bytes -> {};
   private long stalledUntil;
@@ -59,6 +64,8 @@ public final class SimDisk implements Disk {
     this.world = world;
     this.machine = machine;
     this.dice = dice;
+    this.memos = new SimMemos(machine);
+    this.processes = new SimProcesses(machine);
   }
 
   @Override
@@ -72,6 +79,16 @@ public final class SimDisk implements Disk {
       files(folder);
     }
     return new SimFolder(world, this, machine.process(), folder, dice.fork());
+  }
+
+  @Override
+  public SimMemos memos() {
+    return memos;
+  }
+
+  @Override
+  public Processes processes() {
+    return processes;
   }
 
   @Override
@@ -116,6 +133,7 @@ public final class SimDisk implements Disk {
 
   /** A new process waits for no sync of an earlier one. */
   void onBoot() {
+    processes.onStart();
     syncsEndAt = 0;
     slowerSyncsEndAt = 0;
   }
@@ -140,11 +158,11 @@ public final class SimDisk implements Disk {
   }
 
   public void wipe() {
-    restore(new Backup(new TreeMap<>()));
+    restore(new Backup(new TreeMap<>(), List.of()));
   }
 
   public Backup backUp() {
-    return new Backup(copyOf(folders));
+    return new Backup(copyOf(folders), processes.onDisk);
   }
 
   public void restore(Backup backup) {
@@ -152,6 +170,7 @@ public final class SimDisk implements Disk {
     world.say(machine + (backup.folders.isEmpty() ? " is wiped" : " is rolled back"));
     freeBytes += usedBytes();
     folders = copyOf(backup.folders);
+    processes.onDisk = backup.ended;
     freeBytes = Math.max(0, freeBytes - usedBytes());
   }
 

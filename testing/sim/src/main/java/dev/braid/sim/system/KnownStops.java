@@ -28,6 +28,10 @@ public final class KnownStops {
     this.cluster = cluster;
   }
 
+  LostPartners partners() {
+    return restarts.partners;
+  }
+
   boolean isAnyStopped() {
     return !stopped().isEmpty();
   }
