@@ -17,6 +17,7 @@ Without any one of these, Spin loses a committed entry ([resume.pml](../testing/
 | To resume, it takes a new epoch, which B records first | A memo that returns is used again |
 | The partner is one *process* of B's | One copy of A resumes with B, and another with a copy of B |
 | A vouch for that disk needs the partner too | The moved volume goes on with C, and the old machine with B |
+| A vouch that waits for the partner lapses when that ends | The partner has cleared the old machine meanwhile, and the vouch is no longer true |
 | Until that process has ended, A counts no other process of B's as a witness | A rejoins with B's replacement and C. Its snapshot resumes with the old B |
 | Nor does A testify to one | B's replacement joins on that testimony, with the same result |
 | B keeps its bond against A while the controller has a rival of the epoch that B recorded | One copy joins on B's pledge, and another with B as its partner |
@@ -25,7 +26,7 @@ The memo has the file `epochs` as it must be on the disk, the term, and the last
 Spin found no harm without that check, within one change of voters. A resumed replica also takes B's last entry as its floor, which the model does without.
 
 **A process has ended** if B's next one holds a lock that it held: the data folder's in the same boot, or one in `/dev/shm`, which outlasts a wiped disk. It has also ended if it said so on its disk as it stopped,
-if an operator vouches for B or passes `--stopped`, or if a later process of B's has joined. A power cut leaves no proof, which is the price: [partner-ends-unseen](bugs/partner-ends-unseen.md).
+if an operator passes `--stopped`, or if a later process of B's has joined. A power cut leaves no proof, which is the price: [partner-ends-unseen](bugs/partner-ends-unseen.md).
 
 A copy of a *running* machine, memory and all, goes unnoticed, as it did before.
 
@@ -56,7 +57,7 @@ The 15 s was chosen to be longer than that test's outage. A replica also drops a
 No part of the pledges became needless. They cover a power cut, a lost disk, and two restarts together, where a memo does not.
 
 ## The search
-CI searches two starts and one candidacy, with A's partner fixed: 2.9 million states.
+CI searches two starts and one candidacy, with A's partner fixed: 2.9 million states. With one change of partner, by A or B, it also held (42 million, by bit state). `-DDEEP` adds B's own restarts and snapshots, and was not searched to its end.
 
 `pledge.pml` has a cloned memo beside one pledge and a change of voters: 8.0 million.
 The node's metadata and fences are not modelled. Epochs fence all that incarnations do, and a fenced node erases its memos.
@@ -64,4 +65,6 @@ The node's metadata and fences are not modelled. Epochs fence all that incarnati
 **Wrong guesses.**
 - That a returned memo could not be made safe at all. It can, if everything else gives way.
 - That the model was sound once it held. A mutant went uncaught, because a term has one entry and B's copy always had it. The copy may now be older.
+- That a vouch stays true while it waits, and that one for B proves the end of B's earlier processes, even on an empty disk. A second reader, a model, found both. The Spin model had checked a vouch's truth as it was used.
+  That reader also saw that a memo's file could be copied and put back, so it now names its own inode.
 - That a disk is current if it lacks no commit. It must also have every epoch that its twin has witnessed, or a vouch for it is false.

@@ -224,11 +224,16 @@ inline ask(n, w) {
 #else
 #define needsItsPartner(n) isHeld(n)
 #endif
+#ifdef BROKEN_VOUCH_OUTLASTS_THE_PARTNER
+#define isVouchedFor(n) (mayVouch(n) || me.vouched && !disk[n].lost)
+#else
+#define isVouchedFor(n) mayVouch(n)
+#endif
 
 inline vouch(n) {
   if
   :: d_step { mayVouch(n) && needsItsPartner(n) && !me.vouched -> me.vouched = 1; printf("%d is vouched for\n", n) }
-  :: d_step { mayVouch(n) && !needsItsPartner(n) ->
+  :: d_step { isVouchedFor(n) && !needsItsPartner(n) ->
        become(n, FOLLOWER); outdate(n); printf("%d is vouched for, and joins\n", n) }
   fi
 }

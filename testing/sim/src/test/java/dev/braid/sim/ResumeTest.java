@@ -5,6 +5,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.knownbugs.KnownBug;
+import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
@@ -149,6 +150,41 @@ class ResumeTest {
     assertThatNothingIsLost();
   }
 
+  /** It was true when it was given, but the first machine may have resumed since. */
+  @Test
+  void aVouchThatWaitedLapsesWhenThePartnerEnds() {
+    SimNode moved = moveA(b);
+    cluster.admin().vouch(moved);
+    world.runFor(SECOND);
+    restart(b);
+    cutOff(c);
+
+    assertThatItWaits(moved);
+    moveBack(moved);
+    assertThatNothingIsLost();
+  }
+
+  @Test
+  void aVouchForAnEmptyDiskProvesNoEnd() {
+    a.machine().kill();
+    SimNode heir = cluster.replace(b);
+    heir.machine().kill();
+    LogSettings usual = LogSettings.DEFAULT;
+    heir.start(
+        new LogSettings(
+            usual.segmentBytes(),
+            usual.tailEntries(),
+            usual.cacheBytes(),
+            usual.copyBytesPerSecond(),
+            usual.scrubBytesPerSecond(),
+            true));
+    cutOff(b, c);
+    a.start();
+    world.runFor(10 * SECOND);
+
+    assertThat(a.broker().report().replicas()).allMatch(it -> it.awaitedEnd().isPresent());
+  }
+
   @Test
   void aVouchNeedsNoPartnerThatIsSaidToHaveStopped() {
     a.machine().losePower();
@@ -252,7 +288,7 @@ class ResumeTest {
     List.of(a, b).forEach(SimNode::start);
     world.runFor(SECOND);
 
-    List.of(a, b).forEach(cluster.admin()::vouch);
+    List.of(a, b).forEach(it -> cluster.admin().vouch(it, List.of(a, b)));
 
     save();
     assertThatNothingIsLost();

@@ -38,12 +38,20 @@ final class PartnerHold {
   }
 
   void onEnded(long process) {
-    lifted |= partner().filter(it -> it.process() == process).isPresent();
+    partner().filter(it -> it.process() == process).ifPresent(_ -> lift());
   }
 
   /** A later process that has joined has done so past a hold, or on a pledge that binds the old. */
   void hear(ReplicaId from, LogMessage.Testimony testimony) {
-    lifted |= isOfAnother(from, testimony) && hasJoined(from, testimony);
+    if (isOfAnother(from, testimony) && hasJoined(from, testimony)) {
+      lift();
+    }
+  }
+
+  /** While a vouch waited, the partner may have cleared a copy, and so made that vouch false. */
+  private void lift() {
+    lifted = true;
+    trust.endVouch();
   }
 
   boolean allows(ReplicaId witness, LogMessage.Testimony testimony) {

@@ -123,6 +123,11 @@ final class Rejoin {
   /** Whether a message may be acted on. */
   boolean admits(ReplicaId from, long epoch, LogMessage message) {
     partners.onHeard(from.node());
+    if (memo.exists()
+        && restartCheck.isOver()
+        && epochs.partner().orElseThrow().absent().equals(from)) {
+      memo.erase(); // So the partner has all that is committed while a memo lasts.
+    }
     return epochs.admits(from, epoch, message) && pledges.admits(from, epoch, message);
   }
 
@@ -142,9 +147,8 @@ final class Rejoin {
     }
   }
 
-  /** If an earlier process still ran, this disk would be a copy, and a vouch for it false. */
   private boolean hasEnded(long process) {
-    return processes.hasEnded(process) || (trust.isVouched() && process != processes.own());
+    return processes.hasEnded(process);
   }
 
   /** The log is null on an empty disk. */

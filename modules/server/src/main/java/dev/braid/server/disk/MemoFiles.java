@@ -36,7 +36,7 @@ final class MemoFiles implements Memos {
     Optional<byte[]> memo =
         memory
             .read(memory.fileOf(folder))
-            .filter(it -> it.origin().equals(memory.origin()))
+            .filter(it -> it.origin().equals(originOf(folder)))
             .map(SharedMemory.Page::bytes);
     // One that could not be kept up to date must not be relied on.
     memo.ifPresent(bytes -> write(folder, bytes));
@@ -49,7 +49,7 @@ final class MemoFiles implements Memos {
       return;
     }
     try (FileChannel channel = memory.open(memory.fileOf(folder))) {
-      memory.write(channel, folder, bytes);
+      memory.write(channel, folder, originOf(folder), bytes);
       written.add(folder);
     } catch (IOException e) {
       retryAt = System.nanoTime() + RETRY_NANOS;
@@ -60,6 +60,15 @@ final class MemoFiles implements Memos {
             e.toString());
       }
       erase(folder);
+    }
+  }
+
+  /** It names the file too, so that a copy of that is no memo. */
+  private String originOf(String folder) {
+    try {
+      return memory.origin() + Files.getAttribute(memory.fileOf(folder), "fileKey");
+    } catch (IOException deleted) {
+      return "";
     }
   }
 

@@ -83,7 +83,7 @@ final class ProcessFiles implements Processes, AutoCloseable {
       offLoop.execute(this::save);
       try {
         if (lock()) {
-          memory.write(inMemory, "", encode());
+          memory.write(inMemory, "", memory.origin(), encode());
         }
       } catch (IOException | OverlappingFileLockException e) {
         LOG.debug("cannot note this process in memory: {}", e.toString());
@@ -106,7 +106,7 @@ final class ProcessFiles implements Processes, AutoCloseable {
 
   private synchronized void save() {
     try (FileChannel file = FileChannel.open(folder.resolve(FILE), CREATE, WRITE)) {
-      memory.write(file, "", encode());
+      memory.write(file, "", memory.origin(), encode());
       file.force(false);
       Folders.sync(folder);
     } catch (IOException e) {

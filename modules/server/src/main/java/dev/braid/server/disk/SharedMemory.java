@@ -50,7 +50,7 @@ final class SharedMemory {
    * A file's contents, after their length.
    *
    * @param folder the path of the folder that it is for
-   * @param origin the {@link #origin} of the process that wrote it
+   * @param origin at least the {@link #origin} of the process that wrote it
    */
   record Page(String folder, String origin, byte[] bytes) {}
 
@@ -155,8 +155,8 @@ final class SharedMemory {
     }
   }
 
-  void write(FileChannel channel, String folder, byte[] bytes) throws IOException {
-    byte[] stored = SmallFile.encode(CODEC, new Page(pathOf(folder), origin(), bytes));
+  void write(FileChannel channel, String folder, String origin, byte[] bytes) throws IOException {
+    byte[] stored = SmallFile.encode(CODEC, new Page(pathOf(folder), origin, bytes));
     ByteBuffer page = ByteBuffer.allocate(Integer.BYTES + stored.length);
     page.putInt(stored.length).put(stored).flip();
     if (page.limit() > MOST_BYTES || channel.write(page, 0) < page.limit()) {

@@ -119,6 +119,16 @@ class MemoFilesTest {
   }
 
   @Test
+  void aCopyOfTheFileIsNoMemo() throws IOException {
+    Path name = file();
+    Path copy = Files.copy(name, home.resolve("copy"));
+    start().erase(FOLDER);
+    Files.move(copy, name);
+
+    assertThat(start().read(FOLDER)).isEmpty();
+  }
+
+  @Test
   void aFileThatOthersMayWriteIsNotBelieved() throws IOException {
     Files.setPosixFilePermissions(file(), PosixFilePermissions.fromString("rw-rw-rw-"));
 

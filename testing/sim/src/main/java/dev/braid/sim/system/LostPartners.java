@@ -1,11 +1,13 @@
 package dev.braid.sim.system;
 
 import dev.braid.protocol.model.NodeReport.OfReplica;
+import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Recognises the open bug partner-ends-unseen: a replica waits for the end of its partner's
@@ -45,7 +47,20 @@ final class LostPartners {
     return holds;
   }
 
-  boolean hasNoOtherProcess(SimNode node) {
+  /** Those of the node's partners that an operator can see to have restarted. */
+  Stream<SimNode> stoppedFor(SimNode node) {
+    return holds().stream()
+        .filter(it -> it.holder == node && hasNoOtherProcess(it.partner) && !hasJoined(it))
+        .map(Hold::partner);
+  }
+
+  private static boolean hasJoined(Hold hold) {
+    return hold.partner.broker().report().replicas().stream()
+        .anyMatch(
+            it -> it.log() == hold.log && (it.role() == Role.FOLLOWER || it.role() == Role.LEADER));
+  }
+
+  private boolean hasNoOtherProcess(SimNode node) {
     return seen.stream().noneMatch(it -> it != node && it.id() == node.id() && it.machine().isUp());
   }
 

@@ -85,8 +85,7 @@ public final class Operator {
       if (earlier.contains(hold)) {
         knownBugs.add(LostPartners.BUG);
         world.say("stopped by " + LostPartners.BUG);
-        vouchIfTrue(
-            hold.holder(), Stream.of(hold.partner()).filter(stops.partners()::hasNoOtherProcess));
+        vouchIfTrue(hold.holder());
         vouchIfTrue(hold.partner());
       }
     }
@@ -162,13 +161,10 @@ public final class Operator {
   }
 
   private void vouchIfTrue(SimNode node) {
-    vouchIfTrue(node, Stream.empty());
-  }
-
-  private void vouchIfTrue(SimNode node, Stream<SimNode> stopped) {
     if (nemesis.mayBeVouchedFor(node.machine())) {
       nemesis.onVouch();
       vouchedFor.add(node.id());
+      Stream<SimNode> stopped = stops.partners().stoppedFor(node);
       cluster
           .admin()
           .vouch(
