@@ -32,7 +32,6 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [One loop with helpers, or several loops](several-loops.md)
 - [Cheaper syncs: filler ahead of small entries](cheaper-syncs.md)
 - [A restart that counts as a pause](resuming.md): a design and its model
-- [A restart that counts as a pause](resuming.md): the memo, its partner, and what they cost
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it

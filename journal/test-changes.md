@@ -1114,16 +1114,3 @@ That mark now ends before the nodes start, as in the other timetables. The fault
 ## A Snappy block that declares two gigabytes
 
 `KafkaBadInputIT` expected `MESSAGE_TOO_LARGE` for a block of seven bytes that declares 2 GB. The updated Snappy library sees that seven bytes cannot hold so much, so the answer is now `INVALID_RECORD`, and the test expects exactly that. Nothing may be stored, as before, and a sound block of 20 MB is still too large.
-## Restarts that resume
-
-A node that restarts beside an outage may now have [a memo](resuming.md). Test nodes share one boot, so a test's power cut must delete it.
-
-| Test | Change | Why |
-| --- | --- | --- |
-| `FaultsIT.aNodeThatLosesPowerWhileAnotherIsDown…` | Its kill is a power cut, and its name says so | On a slow machine the kill could leave a memo. The assertions are the same |
-| `snapshot-among-strangers.sh`, `vouch-reaches-another-node.sh`, `gives-way-with-a-lost-topic.sh`, the check's `power_off` | What they call a power cut deletes the memos | |
-| `runbook.sh vouch` | Both survivors lose power, where one was killed. One command vouches for both | It also requires that health prints that command |
-| `RestartBesideAnOutageTest` | `CLEAN` loses its mark. `KILLED` keeps it at 10 s, and is added unmarked at 20 s | Those pass now |
-| The seeds: `DueMemos` | A wait is no longer excused where a memo was due | Stricter. `KnownStopsTest` plants a violation |
-| The seeds: `LostPartners` | **A new excuse,** for [partner-ends-unseen](bugs/partner-ends-unseen.md). After 10 to 20 s the operator vouches, and the seed is counted apart | It needs a replica that names the hold, and a running partner that has at some time lost its power or its machine. `KnownStopsTest` plants a violation |
-| The seeds' operator | Its vouch names destroyed nodes as stopped | As health says to |

@@ -17,9 +17,7 @@ Replica A restarts while C is down, and B runs on. A's disk may be an old copy, 
 **Mended wherever the controller runs on**, by [a pledge that the controller holds](../pledges.md). A, B or both may then restart beside C's outage, again and again, and C may return while B is down.
 An earlier pledge, held by B, lost messages in eight ways and was undone. That page says why none of them is left.
 
-**Mended in any cluster for an orderly restart, and for a crash 15 s or more into the outage,** by [a memo](../resuming.md) in the machine's memory. B must run throughout.
-
-With no memo, these still stop:
+These still stop:
 
 | Case | Why |
 | --- | --- |
@@ -38,4 +36,4 @@ See [pledges.md](../pledges.md#cost). It brought two rarer stops, [bound-without
 
 ## Test
 
-`ResumeTest`, `ResumeBesideALostZoneTest`, `ResumeIT`, `PledgeTest`, `OverlappingOutagesTest` and `MajorityAliveTest`. What is left: `RestartBesideAnOutageTest` and `PledgeTest.aReplicaThatCrashesWithAnotherServesAgain` and `…theControllerKeepsPledges…`, marked; `testing/check/run restarts`.
+`PledgeTest`, `OverlappingOutagesTest` and `MajorityAliveTest`. What is left: `RestartBesideAnOutageTest` and `PledgeTest.aReplicaThatCrashesWithAnotherServesAgain` and `…theControllerKeepsPledges…`, marked; `testing/check/run restarts`.

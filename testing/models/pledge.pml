@@ -15,9 +15,6 @@
  * A process that uses its own replica's pledge inherits the bond, and the pledge passes to its epoch.
  * It may do so whatever its disk has lost.
  *
- * C may also stop with a memo that names A or B as its partner (resume.pml), and start on two machines
- * that both have that disk and memo. Only -DMEMO_AMONG_ALL joins that to any fault but a change of voters.
- *
  * One search has one pledge, and another has two, with faults only on A. Longer ones take flags:
  * -DDEEP has two pledges with every fault, and -DONLY_A -DMOST_FAULTS=3 has a third fault.
  *
@@ -47,7 +44,6 @@
 #define D 3
 #define A2 4
 #define B2 5
-#define C2 6
 #define id(n)        ((n) % 4)
 #define has(set, n)  (((set) >> (n)) & 1)
 #define higher(a, b) (a > b -> a : b)
@@ -63,7 +59,6 @@ typedef Process {
   byte bound;  /* The serial of its bond; or 0. */
   byte heirOf; /* The epoch whose pledge it took over with its own epoch; or 0. */
   /* In its memory. */
-  byte partner; /* 1 + the first machine of the replica that its memo names; or 0. */
   mtype role = OFF;
   byte floor, former, heard, heardLost, heardEpoch[3];
   byte witnessed; /* Its replica's epoch, as the third gave it in the first round. */
@@ -74,7 +69,7 @@ typedef Process {
 
 typedef Slot { mtype state = NONE; byte serial, log, epoch }
 
-Process process[7];
+Process process[6];
 Slot slot[2];
 byte directory[3], committed, faults, claims, pledges;
 byte moved; /* The entry with which D took B's place; or 0. */
@@ -83,7 +78,7 @@ bit rolledBack, onlyA;
 #define me     process[n]
 #define own(n) process[n].epoch[id(n) % 3]
 #define knowsOfD(length) (moved > 0 && (length) >= moved)
-#define isCopied(n) (id(n) != D && (process[id(n)].copy || process[id(n) + 4].copy))
+#define isCopied(n) (id(n) != D && (process[id(n)].copy || (id(n) != C && process[id(n) + 4].copy)))
 #define anyCopy (isCopied(A) || isCopied(B) || isCopied(C))
 
 /* Raft. D has no faults, and so needs no epoch. */
@@ -156,12 +151,6 @@ inline onRecorded(n, record) {
 #define noteFromDirectory(record, e) note(record, e)
 #endif
 
-#ifdef BROKEN_BOND_ENDS_BESIDE_A_RIVAL
-#define knowsOfARival(n) false
-#else
-#define knowsOfARival(n) supersedes(directory[C], me.epoch[C])
-#endif
-
 #define isShown(n, p) (directory[id(n)] == own(n) && slot[p].state == HELD)
 
 inline heartbeat(n) {
@@ -172,7 +161,7 @@ inline heartbeat(n) {
     onRecorded(n, directory[id(n)]);
 #endif
     if
-    :: me.bound != mine.serial || mine.state != HELD -> me.bound = (knowsOfARival(n) -> me.bound : 0); me.heirOf = 0
+    :: me.bound != mine.serial || mine.state != HELD -> me.bound = 0; me.heirOf = 0
     :: else -> mine.epoch = (mine.epoch == me.heirOf -> own(n) : mine.epoch)
     fi;
     for (i : A .. B) {
@@ -208,7 +197,7 @@ inline hear(n, w) {
       :: else -> note(me.epoch[i], process[w].epoch[i])
       fi
     }; i = 0;
-    me.heard = me.heard | 1 << id(w); me.partner = (me.partner + 3 == w -> 0 : me.partner);
+    me.heard = me.heard | 1 << id(w);
     me.heardLost = me.heardLost & ~(1 << id(w)) | process[w].lost << id(w);
     if :: w != D -> me.heardEpoch[id(w) % 3] = own(w) :: else fi;
     me.floor = higher(me.floor, process[w].log);
@@ -242,11 +231,9 @@ inline hear(n, w) {
 #define mayUse(n, p) (pledgedEpoch(p) != 0 && (id(n) == p || id(n) == C) && \
   isOfTheLatest(n, p) && counts(n, 1 - p) && !has(me.heardLost, 1 - p) && hasSameVoters(n))
 
-#define mayResume(n) (me.partner && !me.lost && counts(n, me.partner - 1) && !has(me.heardLost, me.partner - 1) && !hasD(n))
-
 inline join(n) {
   kept = me.floor; beginRound(n, JOINED); me.floor = (kept > me.log -> kept : 0); kept = 0;
-  me.former = 0; me.partner = 0; printf("%d joins\n", n)
+  me.former = 0; printf("%d joins\n", n)
 }
 
 inline hearOne(n) {
@@ -262,8 +249,8 @@ inline claim(n) {
 inline firstRound(n) {
   hearOne(n); hearOne(n);
   if
-  :: d_step { (heardAll(n) || mayResume(n) || id(n) == C && (mayUse(n, A) || mayUse(n, B))) && claims < MOST_CLAIMS -> me.heirOf = 0; claim(n) }
-  :: d_step { id(n) != C && mayUse(n, (id(n) % 2)) && claims < MOST_CLAIMS ->
+  :: d_step { (heardAll(n) || n == C && (mayUse(n, A) || mayUse(n, B))) && claims < MOST_CLAIMS -> me.heirOf = 0; claim(n) }
+  :: d_step { n != C && mayUse(n, (id(n) % 2)) && claims < MOST_CLAIMS ->
        me.bound = mine.serial; me.heirOf = mine.epoch; printf("with the pledge, "); claim(n) }
   :: d_step { beginRound(n, FIRST_ROUND); me.former = 0 }
   fi
@@ -272,12 +259,10 @@ inline firstRound(n) {
 inline act(n) {
   if
   :: heartbeat(n)
-  /* A bound partner notes the epoch of a question that it will answer once it reads that count. */
-  :: d_step { me.partner && own(n) / 8 == directory[C] / 8 -> note(process[me.partner - 1].epoch[C], own(n)) }
   :: atomic { me.role == FIRST_ROUND -> firstRound(n) }
   :: atomic { me.role == SECOND_ROUND -> hearOne(n);
        if :: me.role == FIRST_ROUND -> beginRound(n, FIRST_ROUND); me.former = 0 :: else fi }
-  :: d_step { me.role == SECOND_ROUND && (heardAll(n) || mayResume(n)) -> join(n) }
+  :: d_step { me.role == SECOND_ROUND && heardAll(n) -> join(n) }
   :: d_step { me.role == SECOND_ROUND && mayUse(n, A) -> printf("by A's pledge, "); me.floor = higher(me.floor, pledgedLog(A)); join(n) }
 #ifdef BROKEN_PLEDGE_STATES_NO_LOG
   :: d_step { me.role == SECOND_ROUND && mayUse(n, B) -> join(n) }
@@ -289,19 +274,12 @@ inline act(n) {
 
 /* Faults. */
 
-#ifdef MEMO_AMONG_ALL
-#define mixes true
-#else
-#define mixes false
-#endif
-#define mayFail (faults < MOST_FAULTS && (mixes || process[C2].role == OFF))
-
 inline start(n) { faults++; beginRound(n, FIRST_ROUND); me.former = 0 }
 
 inline restart(n) {
   if
-  :: d_step { mayFail && me.role != OFF -> start(n); printf("%d restarts\n", n) }
-  :: d_step { mayFail && me.role != OFF && !me.lost && !me.copy && me.floor == 0 ->
+  :: d_step { faults < MOST_FAULTS && me.role != OFF -> start(n); printf("%d restarts\n", n) }
+  :: d_step { faults < MOST_FAULTS && me.role != OFF && !me.lost && !me.copy && me.floor == 0 ->
 #ifdef BROKEN_VOUCH_ENDS_A_BOND
        me.bound = 0;
 #endif
@@ -310,30 +288,20 @@ inline restart(n) {
 }
 
 inline rollBack(n, epochsToo) {
-  d_step { mayFail && !anyCopy ->
-    start(n); me.log = 0; me.bound = 0; me.heirOf = 0; me.partner = 0; me.lost = 0; me.copy = 1; rolledBack = 1;
+  d_step { faults < MOST_FAULTS && !anyCopy ->
+    start(n); me.log = 0; me.bound = 0; me.heirOf = 0; me.lost = 0; me.copy = 1; rolledBack = 1;
     if :: epochsToo -> for (i : A .. C) { me.epoch[i] = FIRST_EPOCH }; i = 0 :: else fi;
     printf("%d is rolled back\n", n) }
 }
 
 inline twin(n, isEmpty) {
-  d_step { mayFail && me.role == OFF && !rolledBack && (!isEmpty || !anyCopy) && moved == 0 ->
+  d_step { faults < MOST_FAULTS && me.role == OFF && !rolledBack && (!isEmpty || !anyCopy) && moved == 0 ->
     start(n); me.copy = 1; me.lost = isEmpty || process[id(n)].lost; rolledBack = isEmpty;
     if
     :: !isEmpty -> me.log = process[id(n)].log; me.bound = process[id(n)].bound; me.heirOf = process[id(n)].heirOf;
        for (i : A .. C) { me.epoch[i] = process[id(n)].epoch[i] }; i = 0
     :: else
     fi; printf("%d starts\n", n) }
-}
-
-inline clone(with) {
-  d_step { mayFail && (mixes || faults == moved) && process[C2].role == OFF && !rolledBack &&
-           !knowsOfD(process[C].log) &&
-           process[C].role == JOINED && process[C].floor == 0 ->
-    start(C); process[C2].role = FIRST_ROUND; process[C2].log = process[C].log;
-    for (i : A .. C) { process[C2].epoch[i] = process[C].epoch[i] }; i = 0;
-    process[C].partner = 1 + with; process[C2].partner = 1 + with; process[C].copy = 1; process[C2].copy = 1;
-    printf("2 and 6 start with one memo, which names %d\n", with) }
 }
 
 active proctype Run() {
@@ -349,7 +317,7 @@ active proctype Run() {
 #endif
 end:
   do
-  :: act(A) :: act(B) :: act(C) :: act(A2) :: act(B2) :: act(C2)
+  :: act(A) :: act(B) :: act(C) :: act(A2) :: act(B2)
   :: commit(A, B) :: commit(A, B2) :: commit(A2, B) :: commit(A2, B2)
   :: commit(A, C) :: commit(A2, C) :: commit(B, C) :: commit(B2, C)
   :: pledge(A) :: pledge(A2) :: release(A)
@@ -359,8 +327,6 @@ end:
   :: atomic { !onlyA ->
        if
        :: commit(A, D) :: commit(C, D) :: move(A, B) :: move(A, C) :: move(B, C)
-       :: commit(A, C2) :: commit(A2, C2) :: commit(B, C2) :: commit(B2, C2) :: commit(C2, D)
-       :: clone(A) :: clone(B)
        :: pledge(B) :: pledge(B2) :: release(B)
        :: restart(C) :: rollBack(C, false) :: twin(B2, false) :: twin(B2, true)
        :: true

@@ -1,44 +1,29 @@
 /*
- * A restart beside an outage: promise 1. The restart check and the epochs are those of rejoin.pml.
- * pledge.pml has a memo beside pledges, and beside a change of voters.
+ * A restart that counts as a pause: promise 1. Braid does not do this yet; journal/resuming.md has
+ * the design. The restart check and the epochs are those of rejoin.pml.
  *
- * A replica may name one process of a peer on its disk, as its partner. Its machine then keeps a memo of its state,
- * in memory that outlives the process. If its disk has all that the memo names, or is vouched for, the
- * partner is its only witness. It writes its disk, then its memo, and then sends, and may crash between
- * any two of those. Until that process is known to have ended, the disk has no dealings with any other of
- * that peer's that has yet to join.
+ * Each machine keeps a memo of its replica's state in memory that outlives the process, and that no
+ * disk snapshot holds. A replica whose disk has all that the memo names rejoins with no witness.
+ * It writes its disk, then its memo, and then sends, and may crash between any two of those.
  *
- * A, B and C vote, and B leads. A and B each have a second machine, which may start on an empty disk or
- * a copy while the first runs on. A's may also get A's own volume, or a clone of A's stopped machine with
- * its memo. A snapshot that returns with its memory is such a clone, whose original is silent.
- * A or B may come back on a snapshot of its disk, while no other replica has a disk to catch up.
- * A machine may reboot. An operator may vouch, and tells the truth. Whoever says that a process has
- * ended does too: its successor on that machine, its own disk after an orderly stop, or an operator.
+ * A, B and C vote, and B leads. Replica A has a second machine, TWIN, which may start on an empty
+ * disk, on a copy of A's, or on A's own volume. A or B may come back on a snapshot, while no other
+ * replica has a disk to catch up. A machine may reboot. An operator may vouch, and tells the truth.
  *
  * Always: a term has one leader, whose log holds all that was committed in earlier terms.
  */
-#ifndef MOST_STARTS
-#define MOST_STARTS 2
-#endif
-#ifndef MOST_CANDIDACIES
-#define MOST_CANDIDACIES 1
-#endif
-#ifndef MOST_NAMINGS
-#define MOST_NAMINGS 0 /* A begins with a partner. This counts changes, by A or B. */
-#endif
-#ifdef DEEP
-#define deep true
+#define MOST_STARTS 2 /* That of TWIN is one. */
+#ifdef BROKEN_MEMO_OMITS_PEERS_EPOCHS
+#define MOST_CANDIDACIES 2 /* It does no harm in fewer. */
 #else
-#define deep false /* It leaves out reboots, B's restarts, and faults that rejoin.pml has. */
+#define MOST_CANDIDACIES 1
 #endif
 
 #define A 0
 #define B 1
 #define C 2
-#define A2 3
-#define B2 4
+#define TWIN 3
 #define id(n)        ((n) % 3)
-#define twin(n)      (((n) + 3) % 6)
 #define third(n, m)  (3 - id(n) - id(m))
 #define has(set, n)  (((set) >> (n)) & 1)
 #define higher(a, b) (a > b -> a : b)
@@ -47,18 +32,17 @@
 
 mtype = { OFF, FIRST_ROUND, SECOND_ROUND, FOLLOWER, CANDIDATE, LEADER };
 
-typedef Saved { byte log, term, epoch[3], partner; bit lost } /* The partner is a process; or 0. */
+typedef Saved { byte log, term, epoch[3]; bit lost }
 
 typedef Process {
   mtype role = FOLLOWER;
   byte voted; /* 1 + its candidate. After a restart it votes for nobody in the term that it has. */
-  byte floor, serial; /* Divided by 3, that leaves its replica. */
-  bit vouched, freed
+  byte floor
 }
 
-Saved disk[5], memo[5]; /* One whose term is 0 is empty, or void. */
-Process process[5];
-byte committed, led = entry(1), starts, candidacies, namings, drawn;
+Saved disk[4], memo[4]; /* One whose term is 0 is empty, or void. */
+Process process[4];
+byte committed, led = entry(1), starts, candidacies, drawn;
 byte behind; /* The machines on an old or empty disk that have yet to catch up. No replica sees this. */
 
 #define me          process[n]
@@ -66,43 +50,39 @@ byte behind; /* The machines on an old or empty disk that have yet to catch up. 
 #define isIn(n)     (process[n].role == FOLLOWER || process[n].role == CANDIDATE || process[n].role == LEADER)
 #define isAsking(n) (process[n].role == FIRST_ROUND || process[n].role == SECOND_ROUND)
 #define lacksACommit(n) (process[n].role == LEADER && (committed & (entry(disk[n].term) - 1) & ~disk[n].log) != 0)
-#define nothingIsLost   (!lacksACommit(A) && !lacksACommit(B) && !lacksACommit(C) && !lacksACommit(A2) && !lacksACommit(B2))
+#define nothingIsLost   (!lacksACommit(A) && !lacksACommit(B) && !lacksACommit(C) && !lacksACommit(TWIN))
 
 #define copy(to, from) \
-  to.log = from.log; to.term = from.term; to.lost = from.lost; to.partner = from.partner; \
-  to.epoch[A] = from.epoch[A]; to.epoch[B] = from.epoch[B]
-#define erase(it) it.log = 0; it.term = 0; it.lost = 0; it.partner = 0; it.epoch[A] = 0; it.epoch[B] = 0
+  to.log = from.log; to.term = from.term; to.lost = from.lost; to.epoch[A] = from.epoch[A]; to.epoch[B] = from.epoch[B]
+#define erase(it) it.log = 0; it.term = 0; it.lost = 0; it.epoch[A] = 0; it.epoch[B] = 0
 
 #define isNews(n, of, e) ((e) / 2 > disk[n].epoch[of] / 2)
 #define note(n, of, e)   disk[n].epoch[of] = (isNews(n, of, e) -> (e) : disk[n].epoch[of])
 #define admits(n, from)  (!supersedes(disk[n].epoch[id(from)], own(from)))
 
-/* The memo. One that a process has taken over lasts through its restart check. */
+/* The memo. */
 
 #ifdef BROKEN_MEMO_BELOW_THE_FLOOR
-#define isCaughtUp(n) isIn(n)
+#define keepsAMemo(n) isIn(n)
 #else
-#define isCaughtUp(n) (isIn(n) && process[n].floor == 0)
+#define keepsAMemo(n) (isIn(n) && process[n].floor == 0)
 #endif
-#define keepsAMemo(n) (disk[n].partner && !disk[n].lost && (memo[n].term || isCaughtUp(n)))
 
-#define fits(n) (memo[n].term && !disk[n].lost && disk[n].log >= memo[n].log && disk[n].partner == memo[n].partner && \
-                 disk[n].epoch[A] == memo[n].epoch[A] && disk[n].epoch[B] == memo[n].epoch[B])
+#define covers(a, b) (a.term >= b.term && a.log >= b.log && a.epoch[A] >= b.epoch[A] && a.epoch[B] >= b.epoch[B])
+
+#ifdef BROKEN_MEMO_OMITS_PEERS_EPOCHS
+#define matches(n) (disk[n].term >= memo[n].term && disk[n].log >= memo[n].log)
+#else
+#define matches(n) covers(disk[n], memo[n])
+#endif
+#define mayResume(n) (memo[n].term && matches(n) && own(n) == memo[n].epoch[id(n)] && !disk[n].lost)
 
 /* A step that only writes the disk leaves the memo behind, as a crash between the two would. */
-#define update(n) if :: keepsAMemo(n) -> copy(memo[n], disk[n]) :: else -> erase(memo[n]) fi
 #ifdef BROKEN_SENDS_BEFORE_THE_MEMO
 #define send(n) skip
 #else
-#define send(n) update(n)
+#define send(n) if :: n != C && keepsAMemo(n) -> copy(memo[n], disk[n]) :: else fi /* C never restarts. */
 #endif
-
-/* Whom it names, and when, is no part of the argument. */
-inline name(n, w) {
-  d_step { namings < MOST_NAMINGS && isIn(n) && isIn(w) && (w == n || admits(n, w)) ->
-    namings++; erase(memo[n]); note(n, id(w), own(w));
-    disk[n].partner = (w == n -> 0 : process[w].serial); update(n); printf("%d names %d\n", n, w) }
-}
 
 /* Raft. */
 
@@ -110,8 +90,6 @@ inline name(n, w) {
 #define follow(f, t) disk[f].term = t; process[f].role = FOLLOWER; process[f].voted = 0
 #define checkCaughtUp(f) \
   if :: disk[f].log >= process[f].floor -> process[f].floor = 0; disk[f].lost = 0; behind = behind & ~(1 << f) :: else fi
-
-#define outdate(n) behind = behind | (n != C && isAsking(twin(n) % 5) -> 1 << twin(n) : 0)
 
 inline reach(n, m) {
   if
@@ -128,19 +106,19 @@ inline reach(n, m) {
   :: d_step { me.role == LEADER && talk(n, m) && disk[m].term == disk[n].term && disk[m].log == disk[n].log &&
               !has(committed, disk[n].term) ->
        send(m); note(n, id(m), own(m)); committed = committed | entry(disk[n].term);
-       outdate(n); outdate(m);
+       behind = behind | (id(n) == A || id(m) == A -> isAsking(A) << A | isAsking(TWIN) << TWIN : 0);
        printf("%d acknowledges it, and %d commits\n", m, n); assert(nothingIsLost) }
   fi
 }
 
 inline stand(n) {
-  d_step { (deep || id(n) != B) && isIn(n) && me.floor == 0 && candidacies < MOST_CANDIDACIES ->
+  d_step { isIn(n) && me.floor == 0 && candidacies < MOST_CANDIDACIES ->
     candidacies++; disk[n].term++; me.role = CANDIDATE; printf("%d stands in term %d\n", n, disk[n].term) }
 }
 
 /* The restart check. */
 
-inline become(n, what) { me.role = what; me.voted = 0; me.floor = 0; me.vouched = 0; me.freed = 0 }
+inline become(n, what) { me.role = what; me.voted = 0; me.floor = 0 }
 
 /* An old disk beside a lost one is two losses at once, which no rule survives, so it is left out. */
 #define lacksData(n) (disk[n].lost || has(behind, n))
@@ -158,136 +136,84 @@ inline hear(n, w) {
 }
 
 /* An epoch is twice its count, and one more if that was drawn before: those are its random bits. */
-#define above(e) ((e) / 2 * 2 + 2 + has(drawn, (e) / 2 * 4 + id(n)))
-#define take(e)  own(n) = e; drawn = drawn | 1 << (own(n) * 2 - 4 + id(n))
+#define above(e) ((e) / 2 * 2 + 2 + has(drawn, (e) / 2 * 2 + id(n)))
+#define take(e)  own(n) = e; drawn = drawn | 1 << (own(n) / 2 * 2 - 2 + id(n))
 
-inline endRound(n, w, v) {
-  kept = above(higher(own(n), higher(disk[w].epoch[id(n)], disk[v].epoch[id(n)])));
-  if
-  :: me.role == FIRST_ROUND && kept < 6 && !has(drawn, kept * 2 - 4 + id(n)) ->
-     take(kept); me.role = SECOND_ROUND; update(n); printf("%d takes epoch %d\n", n, own(n))
-  :: me.role == SECOND_ROUND ->
-     me.role = FOLLOWER; me.vouched = 0; disk[n].term = higher(disk[n].term, higher(disk[w].term, disk[v].term));
-     me.floor = (w == v -> 0 : higher(disk[w].log, disk[v].log)); /* A partner's floor is not needed. */
-     checkCaughtUp(n); update(n); outdate(n); printf("%d joins\n", n)
-  :: else
-  fi
-}
-
-#define isOfPartnersReplica(n, w) (disk[n].partner && id(disk[n].partner) == id(w))
-#if defined(BROKEN_ANY_PEER_WILL_DO)
-#define isPartner(n, w) true
-#elif defined(BROKEN_ANY_PROCESS_OF_THE_PEER_WILL_DO)
-#define isPartner(n, w) isOfPartnersReplica(n, w)
-#else
-#define isPartner(n, w) (disk[n].partner == process[w].serial)
-#endif
-
-/* Its partner may still run, and so clear a copy of this disk and memo. */
-#define runs(p)   (process[(p) % 6].serial == (p))
-#define isHeld(n) (isAsking(n) && disk[n].partner && runs(disk[n].partner) && !process[n].freed)
-#define shuns(n, w) (isHeld(n) && isOfPartnersReplica(n, w) && !isPartner(n, w))
-#if defined(BROKEN_HELD_DISK_TESTIFIES)
-#define mayMeet(n, w) (!shuns(n, w))
-#elif defined(BROKEN_HELD_DISK_COUNTS_ANY_PROCESS)
-#define mayMeet(n, w) (!shuns(w, n))
-#else
-#define mayMeet(n, w) (!shuns(n, w) && !shuns(w, n))
-#endif
-#define isCurrent(n) ((memo[n].term || me.vouched) && !disk[n].lost)
-#define mayAsk(n, w) (isAsking(n) && id(w) != id(n) && process[w].role != OFF)
-
-/* A round is one step, but a question may also reach one witness alone. */
+/* A round with w and C is one step, but a question may also reach one witness alone. */
 inline ask(n, w) {
   if
-  :: d_step { deep && mayAsk(n, w) && isNews(w, id(n), own(n)) -> note(w, id(n), own(n)) }
-  :: d_step { shuns(n, w) && isIn(w) && admits(n, w) -> me.freed = 1; printf("%d hears that %d has joined\n", n, w) }
-  :: d_step { mayAsk(n, w) && w != C && mayMeet(n, w) ->
+  :: d_step { isAsking(n) && id(w) != id(n) && process[w].role != OFF && isNews(w, id(n), own(n)) -> note(w, id(n), own(n)) }
+  :: d_step { isAsking(n) && id(w) != id(n) && process[w].role != OFF && w != C ->
        hear(n, w); hear(n, C); printf("%d hears from %d and 2\n", n, w);
-       if :: counts(n, w) -> endRound(n, w, C) :: else fi; kept = 0 }
-  :: d_step { mayAsk(n, w) && isPartner(n, w) && isCurrent(n) && !disk[w].lost ->
-       hear(n, w); printf("%d hears from %d alone\n", n, w);
-#ifdef BROKEN_PARTNER_RECORDS_NO_NEW_EPOCH
-       me.role = (isCurrent(n) -> SECOND_ROUND : me.role);
-#endif
-       if :: counts(n, w) && isCurrent(n) -> endRound(n, w, w) :: else fi; kept = 0 }
+       kept = above(higher(own(n), higher(disk[w].epoch[id(n)], disk[C].epoch[id(n)])));
+       if
+       :: counts(n, w) && me.role == FIRST_ROUND && kept < 6 ->
+          take(kept); me.role = SECOND_ROUND; printf("%d takes epoch %d\n", n, own(n))
+       :: counts(n, w) && me.role == SECOND_ROUND ->
+          me.role = FOLLOWER; disk[n].term = higher(disk[n].term, higher(disk[w].term, disk[C].term));
+          me.floor = higher(disk[w].log, disk[C].log); checkCaughtUp(n); send(n); printf("%d joins\n", n)
+       :: else
+       fi;
+       kept = 0 }
   fi
 }
 
-/* An operator. */
-
-#define lacksAnEpoch(n) (disk[n].epoch[(n + 1) % 3 % 2] < disk[twin(n) % 5].epoch[(n + 1) % 3 % 2])
-#define mayVouch(n) ((deep || id(n) == A) && me.role == FIRST_ROUND && !has(behind, n) && !disk[n].lost && \
-                     !isIn(twin(n) % 5) && !process[twin(n) % 5].vouched && !lacksAnEpoch(n))
-#ifdef BROKEN_VOUCH_NEEDS_NO_PARTNER
-#define needsItsPartner(n) false
+/*
+ * A vouch needs only one witness, so the other may never hear of it. A volume that has moved may
+ * therefore be vouched for only once its former machine has lost its memo.
+ */
+#if defined(BROKEN_VOUCH_BESIDE_A_MEMO) || defined(BROKEN_VOUCH_ONLY_TAKES_AN_EPOCH)
+#define leftNoMemo(n) true
 #else
-#define needsItsPartner(n) isHeld(n)
+#define leftNoMemo(n) (id(n) != A || memo[TWIN - n].term == 0)
 #endif
-#ifdef BROKEN_VOUCH_OUTLASTS_THE_PARTNER
-#define isVouchedFor(n) (mayVouch(n) || me.vouched && !disk[n].lost)
-#else
-#define isVouchedFor(n) mayVouch(n)
-#endif
+#define isTheOnlyDisk(n) (id(n) != A || process[TWIN - n].role == OFF)
 
 inline vouch(n) {
-  if
-  :: d_step { mayVouch(n) && needsItsPartner(n) && !me.vouched -> me.vouched = 1; printf("%d is vouched for\n", n) }
-  :: d_step { isVouchedFor(n) && !needsItsPartner(n) ->
-       become(n, FOLLOWER); outdate(n); printf("%d is vouched for, and joins\n", n) }
-  fi
+  d_step { me.role == FIRST_ROUND && !has(behind, n) && !disk[n].lost && isTheOnlyDisk(n) && leftNoMemo(n) ->
+#ifdef BROKEN_VOUCH_ONLY_TAKES_AN_EPOCH
+    take(above(own(n)));
+#endif
+    become(n, FOLLOWER); printf("%d is vouched for\n", n) }
 }
 
-inline act(n, peer, itsTwin) {
+inline act(n) {
   if
-  :: stand(n) :: reach(n, peer) :: reach(n, itsTwin) :: reach(n, C)
-  :: ask(n, peer) :: ask(n, itsTwin) :: ask(n, C) :: vouch(n)
-  :: name(n, n) :: name(n, peer) :: name(n, itsTwin) :: name(n, C)
+  :: stand(n) :: reach(n, A) :: reach(n, B) :: reach(n, C) :: reach(n, TWIN)
+  :: ask(n, A) :: ask(n, B) :: ask(n, C) :: ask(n, TWIN) :: vouch(n)
   fi
 }
 
 /* Faults. */
 
 inline start(n) {
-  if :: fits(n) -> disk[n].term = higher(disk[n].term, memo[n].term) :: else -> erase(memo[n]) fi;
-  me.serial = 6 * (1 + starts) + n; become(n, FIRST_ROUND); printf("%d starts\n", n)
+  starts++;
+  if
+  :: mayResume(n) -> become(n, FOLLOWER); printf("%d resumes\n", n)
+  :: else -> erase(memo[n]); become(n, FIRST_ROUND); printf("%d starts, and asks its witnesses\n", n)
+  fi;
+  skip /* A d_step may not end in a choice. */
 }
 
-#define mayStart    (starts < MOST_STARTS)
-#define mayLoseData(n) ((behind & (id(n) == A -> 1 << B | 1 << B2 : 1 << A | 1 << A2)) == 0)
-#define isUnused(n)    (mayStart && process[n].role == OFF)
+#define mayStart       (starts < MOST_STARTS)
+#define mayLoseData(n) ((behind & (id(n) == A -> 1 << B : 1 << A | 1 << TWIN)) == 0)
 
-/* A snapshot may lack entries and terms, its own epoch, or its peers' epochs. It names what the memo does. */
+/* A snapshot may lack entries and terms, its own epoch, or its peers' epochs. */
 inline rollBack(n, entries, ownEpoch, epochs) {
-  d_step { mayStart && (n == A && !ownEpoch || deep && n < C) && mayLoseData(n) ->
+  d_step { mayStart && n != TWIN && mayLoseData(n) ->
     printf("%d gets a snapshot\n", n);
     if :: entries -> disk[n].log = 0; disk[n].term = 1 :: else fi;
     if :: ownEpoch -> own(n) = 0; disk[n].lost = 0 :: else fi;
     if :: epochs -> disk[n].epoch[1 - id(n)] = 0 :: else fi;
-    behind = behind | 1 << n; starts++; start(n) }
+    behind = behind | 1 << n; start(n) }
 }
 
 inline strike(n) {
   if
-  :: d_step { mayStart && (deep || n == A) && me.role != OFF -> starts++; start(n) }
-  :: d_step { mayStart && deep && me.role != OFF && memo[n].term -> erase(memo[n]); starts++; start(n) }
+  :: d_step { mayStart && me.role != OFF -> start(n) }
+  :: d_step { mayStart && me.role != OFF && memo[n].term -> erase(memo[n]); start(n) }
+  :: d_step { me.role == OFF && memo[n].term -> erase(memo[n]); printf("%d reboots\n", n) }
   :: rollBack(n, 0, 0, 1) :: rollBack(n, 0, 1, 1) :: rollBack(n, 1, 0, 0) :: rollBack(n, 1, 0, 1) :: rollBack(n, 1, 1, 1)
-  fi
-}
-
-/* A term has one entry here, so a leader's copy must also be able to lack it. */
-inline addMachine(n) {
-  if
-  :: d_step { n == B2 && isUnused(n) && mayLoseData(n) ->
-       printf("4 gets an older copy\n"); copy(disk[n], disk[B]); disk[n].log = 0; behind = behind | 1 << n; starts++; start(n) }
-  :: d_step { deep && isUnused(n) && mayLoseData(n) ->
-       printf("%d gets an empty disk\n", n); disk[n].lost = 1; behind = behind | 1 << n; starts++; start(n) }
-  :: d_step { (deep || n == A2) && isUnused(n) && mayLoseData(n) ->
-       printf("%d gets a copy\n", n); copy(disk[n], disk[id(n)]); behind = behind | 1 << n;
-#ifdef BROKEN_MEMO_IS_COPIED_WITH_THE_DISK
-       copy(memo[n], memo[id(n)]);
-#endif
-       starts++; start(n) }
   fi
 }
 
@@ -295,21 +221,22 @@ active proctype Run() {
   byte kept;
   d_step {
     disk[A].term = 1; disk[B].term = 1; disk[C].term = 1;
-    process[B].role = LEADER; disk[B].log = entry(1); process[A2].role = OFF; process[B2].role = OFF;
-    process[A].serial = 6 + A; process[B].serial = 6 + B; process[C].serial = 6 + C
+    process[B].role = LEADER; disk[B].log = entry(1); process[TWIN].role = OFF;
+    copy(memo[A], disk[A]); copy(memo[B], disk[B])
   }
-  if :: disk[A].partner = 6 + B :: deep -> disk[A].partner = 6 + C fi;
-  d_step { copy(memo[A], disk[A]) }
 end:
   do
-  :: act(A, B, B2) :: act(A2, B, B2) :: act(B, A, A2) :: act(B2, A, A2)
-  :: stand(C) :: reach(C, A) :: reach(C, A2) :: reach(C, B) :: reach(C, B2)
-  :: strike(A) :: strike(B) :: strike(A2) :: addMachine(A2) :: addMachine(B2)
-  :: d_step { isUnused(A2) && !has(behind, A) ->
-       printf("3 gets the volume of 0, which keeps a snapshot of it\n");
-       copy(disk[A2], disk[A]); starts++; start(A); start(A2) }
-  :: d_step { isUnused(A2) && memo[A].term ->
-       printf("3 is a clone of 0\n"); behind = behind | has(behind, A) << A2;
-       copy(disk[A2], disk[A]); copy(memo[A2], memo[A]); starts++; start(A); start(A2) }
+  :: act(A) :: act(B) :: act(C) :: act(TWIN)
+  :: strike(A) :: strike(B) :: strike(TWIN)
+  :: d_step { mayStart && process[TWIN].role == OFF && mayLoseData(A) ->
+       printf("3 gets an empty disk\n"); disk[TWIN].lost = 1; behind = behind | 1 << TWIN; start(TWIN) }
+  :: d_step { mayStart && process[TWIN].role == OFF && mayLoseData(A) ->
+       printf("3 gets a copy\n"); copy(disk[TWIN], disk[A]); behind = behind | 1 << TWIN;
+#ifdef BROKEN_MEMO_IS_COPIED_WITH_THE_DISK
+       copy(memo[TWIN], memo[A]);
+#endif
+       start(TWIN) }
+  :: d_step { mayStart && process[TWIN].role == OFF && !has(behind, A) ->
+       printf("3 gets the volume of 0\n"); copy(disk[TWIN], disk[A]); become(A, OFF); start(TWIN) }
   od
 }

@@ -15,12 +15,6 @@ start() { # ID, more flags. It listens at place $at, or at that of its ID.
   pid[$1]=$!
 }
 stop() { { kill "-${2:-TERM}" "${pid[$1]}" && wait "${pid[$1]}"; } 2>/dev/null; unset "pid[$1]"; }
-cut_power() { # Nodes. They share one boot, so this deletes the memos that a reboot would.
-  local n
-  for n; do stop "$n" KILL; done
-  for n; do grep -lsZF "$work/$n/" /dev/shm/braid-memo-* | xargs -0r rm; done
-  true
-}
 healthy() { for _ in $(seq "${1:-40}"); do ask cluster health "${@:2}" >"$work/health" && return || sleep 1; done; false; }
 found() {
   "$braid" --version >/dev/null || exit 2

@@ -35,7 +35,7 @@ for _ in $(seq 500); do grep -rqa secret- "$work"/4/log-* && break || sleep 0.02
 sleep 0.1
 [[ $case != control ]] || sleep 3
 kill -KILL "${pid[4]}" "${pid[1]}" "${pid[2]}"
-cut_power 4 1 2
+for n in 4 1 2; do stop $n KILL; done
 grep -rqa secret- "$work"/4/log-* || give_up "no message was sent in time"
 grep -rhaoP 'secret-\d+-' "$work"/4/log-* | sort -u >"$work/owed"
 sleep 10 # Those producers give up.

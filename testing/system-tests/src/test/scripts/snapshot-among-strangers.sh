@@ -20,7 +20,7 @@ for n in 1 2; do
   [[ $case == control && $n == 2 ]] || rm -r "${work:?}/$n"
   start $n && healthy 40 --node $n || give_up "node $n was not replaced"
 done
-cut_power 1 2 3
+for n in 1 2 3; do stop $n KILL; done
 rm -r "$work/3" && mv "$work/snapshot" "$work/3"
 for n in 1 2 3; do start $n; done
 until ask cluster health >"$work/health"; do

@@ -12,7 +12,7 @@ source "$(dirname "$0")/cluster.bash"
 found 3
 send 1 1000 >/dev/null || give_up "nothing was saved"
 sleep 3
-cut_power 1 2 3
+for n in 1 2 3; do stop $n KILL; done
 if [[ $case == control ]]; then start 1; start 2; else at=2 start 1; at=1 start 2; fi
 for _ in {1..30}; do ask cluster health >"$work/health"; grep -q "node 2's.*waiting" "$work/health" && grep -q "node 1's.*waiting" "$work/health" && break; done
 grep -q waiting "$work/health" || give_up "nobody waits"

@@ -157,23 +157,10 @@ public interface Admin extends AutoCloseable {
    * Swears that the disk of the node at this address is not an old copy. A false oath can lose
    * messages.
    */
-  default void vouch(Address node, String reason) {
-    vouch(node, reason, List.of());
-  }
+  void vouch(Address node, String reason);
 
   /** The same for the node with this ID, and for no other that has taken its last known address. */
-  default void vouch(int node, String reason) {
-    vouch(node, reason, List.of());
-  }
-
-  /**
-   * Also swears that the nodes in {@code stopped} are off or have restarted, and are not just cut
-   * off. A replica that last worked with one node alone otherwise waits for that node.
-   */
-  void vouch(Address node, String reason, List<Integer> stopped);
-
-  /** The same for the node with this ID. */
-  void vouch(int node, String reason, List<Integer> stopped);
+  void vouch(int node, String reason);
 
   @Override
   void close();

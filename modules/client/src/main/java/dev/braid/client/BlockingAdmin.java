@@ -249,12 +249,12 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
-  public void vouch(Address node, String reason, List<Integer> stopped) {
-    vouchAt(node, new Operation.Vouch(0, Ids.NO_NODE, reason, stopped));
+  public void vouch(Address node, String reason) {
+    vouchAt(node, new Operation.Vouch(0, Ids.NO_NODE, reason));
   }
 
   @Override
-  public void vouch(int node, String reason, List<Integer> stopped) {
+  public void vouch(int node, String reason) {
     ClusterView view = cachedCluster();
     Address address =
         view.nodes().stream()
@@ -265,7 +265,7 @@ final class BlockingAdmin implements Admin {
                 () ->
                     new IllegalArgumentException(
                         "node " + node + " is not known; give its address"));
-    vouchAt(address, new Operation.Vouch(view.clusterId(), node, reason, stopped));
+    vouchAt(address, new Operation.Vouch(view.clusterId(), node, reason));
   }
 
   private void vouchAt(Address address, Operation.Vouch vouch) {

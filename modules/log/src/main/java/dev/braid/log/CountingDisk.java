@@ -3,8 +3,6 @@ package dev.braid.log;
 import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
-import dev.braid.protocol.port.Memos;
-import dev.braid.protocol.port.Processes;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,16 +27,6 @@ public final class CountingDisk implements Disk {
   @Override
   public Folder open(String folder) {
     return new CountingFolder(disk.open(folder));
-  }
-
-  @Override
-  public Memos memos() {
-    return disk.memos();
-  }
-
-  @Override
-  public Processes processes() {
-    return disk.processes();
   }
 
   @Override

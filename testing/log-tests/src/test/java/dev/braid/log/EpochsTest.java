@@ -58,7 +58,7 @@ class EpochsTest {
 
     for (Node witness : List.of(leader, behind)) {
       cluster.deliver(new Cluster.Letter(swapped, witness, copy, new LogMessage.Inquire(1)));
-      witness.run(() -> witness.replica.arbitrate(recorded, new Outage(List.of(), true, true)));
+      witness.run(() -> witness.replica.arbitrate(recorded, new Outage(List.of(), true)));
     }
     cluster.world.runFor(SECOND);
 
@@ -66,36 +66,15 @@ class EpochsTest {
     assertThat(behind.recordOf(swapped)).isEqualTo(copy);
   }
 
-  /** A copy may have joined on the leader's pledge, as the original did with it for a partner. */
-  @Test
-  void aBondOutlastsItsReleaseWhileTheControllerKnowsOfARival() {
-    cluster.lose = it -> it.from() == swapped;
-    Outage outage = new Outage(List.of(swapped.id), true, true);
-    leader.run(() -> leader.replica.arbitrate(Arbitration.none(Cluster.LOG), outage));
-    cluster.await("a pledge", () -> leader.count("log.pledged") > 0);
-    var released =
-        new Arbitration(
-            Cluster.LOG,
-            List.of(new Epochs.Latest(swapped.id, swapped.epoch() ^ 1)),
-            List.of(new Arbitration.Slot(leader.id, 1, Optional.empty())));
-    leader.run(() -> leader.replica.arbitrate(released, new Outage(List.of(), true, true)));
-    cluster.heal();
-
-    cluster.write(1);
-    cluster.world.runFor(SECOND);
-
-    assertThat(swapped.applied).hasSizeLessThan(leader.applied.size());
-  }
-
   @Test
   void nobodyMayVouchForASupersededDisk() {
     SimDisk.Backup old = supersede(false);
     leader.machine.kill();
     swap(old);
-    swapped.vouch(); // Before it has heard that it is superseded.
+    swapped.run(swapped.replica::vouch); // Before it has heard that it is superseded.
     cluster.heal();
     cluster.world.runFor(5 * SECOND);
-    swapped.vouch();
+    swapped.run(swapped.replica::vouch);
     cluster.world.runFor(5 * SECOND);
     assertThat(cluster.leader()).isEmpty();
 
@@ -123,7 +102,7 @@ class EpochsTest {
     if (cluster.leader().isEmpty()) {
       swap(successor);
       cluster.world.runFor(SECOND);
-      swapped.vouch();
+      swapped.run(swapped.replica::vouch);
     }
     cluster.write(1);
   }

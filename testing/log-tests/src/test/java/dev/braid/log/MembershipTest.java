@@ -241,7 +241,7 @@ class MembershipTest {
     List<Node> restarted = List.of(cluster.node(1), learner);
     restarted.forEach(Node::start);
     cluster.world.runFor(SECOND);
-    restarted.forEach(Node::vouch);
+    restarted.forEach(node -> node.run(node.replica::vouch));
 
     cluster.write(1);
   }

@@ -77,10 +77,6 @@ final class Node implements StateMachine {
     host.loop().execute(task);
   }
 
-  void vouch() {
-    run(() -> replica.vouch(List.of()));
-  }
-
   long recordOf(Node other) {
     return context.epochs().of(other.id);
   }

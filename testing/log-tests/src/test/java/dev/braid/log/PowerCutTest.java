@@ -40,7 +40,7 @@ class PowerCutTest {
       survivors.forEach(Node::start);
       cluster.world.runFor(SECOND);
       assertThat(slow.count("log.damage_at_recovery")).as("seed %d", seed).isZero();
-      survivors.forEach(Node::vouch);
+      survivors.forEach(node -> node.run(node.replica::vouch));
       cluster.write(1);
       cluster.awaitAgreement();
       torn += slow.count("log.torn_tail");
@@ -65,7 +65,7 @@ class PowerCutTest {
 
     damaged.start();
     cluster.world.runFor(SECOND);
-    damaged.vouch();
+    damaged.run(damaged.replica::vouch);
     cluster.world.runFor(5 * SECOND);
     assertThat(damaged.role()).isEqualTo(Role.WAITING);
 

@@ -72,7 +72,7 @@ class ReadErrorTest {
     damaged.disk.spoil("log", SEGMENT, size - Node.FRAME_BYTES, size, false);
     meetTheError(damaged);
     cluster.world.runFor(SECOND);
-    damaged.vouch();
+    damaged.run(damaged.replica::vouch);
     cluster.world.runFor(5 * SECOND);
 
     assertThat(damaged.role()).isEqualTo(Role.WAITING);

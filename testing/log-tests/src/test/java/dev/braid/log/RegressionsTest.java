@@ -136,14 +136,14 @@ class RegressionsTest {
     cluster.node(3).machine.losePower();
     fenced.machine.kill();
     fenced.start();
-    fenced.vouch();
+    fenced.run(fenced.replica::vouch);
     cluster.write(1);
 
     fenced.run(fenced.replica::distrust);
     cluster.world.runFor(5 * SECOND);
     assertThat(fenced.replica.report().detail()).endsWith("waits to hear from nodes [3]");
 
-    fenced.vouch();
+    fenced.run(fenced.replica::vouch);
     cluster.write(1);
   }
 }

@@ -92,7 +92,7 @@ class RestartTest {
 
     assertThat(log.leader()).isEmpty();
     assertThat(restarted.replica.report().detail()).endsWith("waits to hear from nodes [2]");
-    restarted.vouch();
+    restarted.run(restarted.replica::vouch);
     log.write(1);
   }
 
@@ -228,7 +228,7 @@ class RestartTest {
     forgetful.start();
     cluster.world.runFor(5 * SECOND);
     assertThat(forgetful.role()).isEqualTo(Role.WAITING);
-    forgetful.vouch();
+    forgetful.run(forgetful.replica::vouch);
     cluster.write(1);
   }
 
@@ -239,7 +239,7 @@ class RestartTest {
     cluster.heal();
     forgetful.start();
     cluster.world.runFor(SECOND);
-    forgetful.vouch();
+    forgetful.run(forgetful.replica::vouch);
     assertNobodyLeadsUntilTheOldLeaderReturns();
   }
 
@@ -254,7 +254,7 @@ class RestartTest {
     forgetful.machine.kill();
     forgetful.start();
     cluster.world.runFor(SECOND);
-    forgetful.vouch();
+    forgetful.run(forgetful.replica::vouch);
     assertNobodyLeadsUntilTheOldLeaderReturns();
   }
 

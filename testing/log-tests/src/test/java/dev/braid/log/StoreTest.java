@@ -273,7 +273,7 @@ class StoreTest {
       damaged.machine.kill();
       damaged.start();
       cluster.world.runFor(SECOND);
-      damaged.vouch();
+      damaged.run(damaged.replica::vouch);
       cluster.world.runFor(5 * SECOND);
       assertThat(damaged.role()).isEqualTo(Role.WAITING);
     }

@@ -18,16 +18,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Replica A restarts while C is down, and B runs on. With no memo A waits for C ({@code
- * RestartCheck.missing}), so the log stops although two intact disks are running.
+ * Replica A restarts while C is down, and B runs on. A waits for C ({@code RestartCheck.missing}),
+ * so the log stops although two intact disks are running.
  *
- * <p>The marked test fails today, since the three nodes hold the controller, whose log has no
- * pledges. Each test after it is the counter-example to a simpler rule.
+ * <p>The first test fails today, since the three nodes hold the controller, whose log has no
+ * pledges. The others pass today, and must go on passing: each is the counter-example to a simpler
+ * rule.
  */
 class RestartBesideAnOutageTest {
   private static final String TOPIC = "orders";
@@ -59,13 +59,14 @@ class RestartBesideAnOutageTest {
     c = others.getLast();
   }
 
-  /** The second restart shows that the first has used nothing up. */
+  /** The second restart shows that the pledge is not used up. */
   @ParameterizedTest
-  @CsvSource({"CLEAN, 10", "KILLED, 20"})
-  void aReplicaThatRestartsLongAfterAnotherWentDownServesAgain(Restart how, int seconds) {
+  @EnumSource
+  @KnownBug("restart-beside-an-outage")
+  void aReplicaThatRestartsLongAfterAnotherWentDownServesAgain(Restart how) {
     SimDisk.Backup old = a.machine().disk().backUp();
     c.machine().losePower();
-    world.runFor(seconds * SECOND);
+    world.runFor(10 * SECOND);
     List<Sent> sends = save();
 
     for (int restarts = 1; restarts <= 2; restarts++) {
@@ -85,13 +86,6 @@ class RestartBesideAnOutageTest {
       assertThat(probe.isSaved()).as("saved within 5 s of restart %d", restarts).isTrue();
       assertThat(cluster.admin().read(lane.id())).hasSize(sends.size() + restarts);
     }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"KILLED", "POWER_CUT", "ROLLED_BACK"})
-  @KnownBug("restart-beside-an-outage")
-  void soDoesOneThatHasNoMemo(Restart how) {
-    aReplicaThatRestartsLongAfterAnotherWentDownServesAgain(how, 10);
   }
 
   /** Against "the other one is enough": to B and to A's disk, this looks like an idle log. */

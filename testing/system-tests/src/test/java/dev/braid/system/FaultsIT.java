@@ -131,11 +131,11 @@ class FaultsIT {
   }
 
   @Test
-  void aNodeThatLosesPowerWhileAnotherIsDownWaitsUntilVouchedFor() throws Exception {
+  void aNodeThatRestartsWhileAnotherIsDownWaitsUntilVouchedFor() throws Exception {
     start(3, SMALL);
     node(3).kill();
     load.awaitProgress();
-    TestCluster.cutPower(node(2));
+    node(2).kill();
     node(2).start();
     awaitHealthSays("node 2's replica of log 1 is waiting");
     cluster.admin.vouch(node(2).address(), "a test");

@@ -13,14 +13,11 @@ import dev.braid.server.security.Authority;
 import dev.braid.view.Health;
 import dev.braid.view.Snapshot;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -87,38 +84,6 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
 
   String seeds() {
     return processes.seeds().stream().map(Address::toString).collect(Collectors.joining(","));
-  }
-
-  /** Test nodes share one boot, so this deletes what a reboot would. */
-  static void cutPower(LocalNode node) throws IOException {
-    node.kill();
-    for (Path memo : inMemory(node, "")) {
-      Files.delete(memo);
-    }
-  }
-
-  static List<Path> memosOf(LocalNode node) {
-    return inMemory(node, "log-");
-  }
-
-  private static List<Path> inMemory(LocalNode node, String prefix) {
-    String folder = node.data().toAbsolutePath().normalize() + "/" + prefix;
-    try (Stream<Path> files = Files.list(Path.of("/dev/shm"))) {
-      return files
-          .filter(it -> it.getFileName().toString().startsWith("braid-memo-"))
-          .filter(it -> mentions(it, folder))
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static boolean mentions(Path file, String text) {
-    try {
-      return new String(Files.readAllBytes(file), StandardCharsets.UTF_8).contains(text);
-    } catch (IOException ofAnotherTest) {
-      return false;
-    }
   }
 
   Snapshot snapshot() {

@@ -243,9 +243,7 @@ final class ControllerLeader {
       replica.propose(Controller.encode(List.of(), List.of(), restarts.recorded(), node.format()));
       return;
     }
-    Restarts.Verdict verdict =
-        restarts.judge(
-            replica, node.nanos(), id -> metadata.node(id).filter(it -> !it.up()).isPresent());
+    Restarts.Verdict verdict = restarts.judge(replica, node.nanos());
     if (verdict == Restarts.Verdict.UNKNOWN) {
       return;
     }

@@ -7,7 +7,6 @@ import dev.braid.protocol.port.Clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 
 /**
  * Whether the controller's log may have lost commits. Two of its replicas must then be on old
@@ -62,7 +61,7 @@ final class Restarts {
     }
   }
 
-  Verdict judge(Replica replica, long now, IntPredicate isDown) {
+  Verdict judge(Replica replica, long now) {
     List<ReplicaId> voters = replica.voters();
     List<ReplicaId> restarted = voters.stream().filter(it -> !agrees(recorded, it)).toList();
     if (restarted.size() != 1) {
@@ -73,9 +72,7 @@ final class Restarts {
         .allMatch(report -> voters.stream().allMatch(it -> agrees(report, it)))) {
       return Verdict.AT_MOST_ONE;
     }
-    boolean inVain =
-        voters.stream().anyMatch(it -> !restarted.contains(it) && isDown.test(it.node()));
-    giveUpAt = Math.min(giveUpAt, now + (inVain ? 0 : PATIENCE_NANOS));
+    giveUpAt = Math.min(giveUpAt, now + PATIENCE_NANOS);
     return now < giveUpAt ? Verdict.UNKNOWN : Verdict.MAYBE_TWO;
   }
 

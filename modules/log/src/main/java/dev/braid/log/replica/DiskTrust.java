@@ -1,7 +1,6 @@
 package dev.braid.log.replica;
 
 import dev.braid.log.store.Tail;
-import java.util.List;
 
 /**
  * What is known about whether a replica's disk still holds all that the replica acknowledged.
@@ -27,30 +26,20 @@ final class DiskTrust {
   private final ReplicaFolder folder;
   private State state;
 
-  /** The nodes that were said, with the last vouch, to have stopped. */
-  private List<Integer> stopped = List.of();
-
   DiskTrust(ReplicaFolder folder, boolean vouched) {
     this.folder = folder;
     this.state = vouched ? State.VOUCHED : State.UNVERIFIED;
   }
 
-  void vouch(List<Integer> stoppedNodes) {
-    stopped = stoppedNodes;
+  void vouch() {
     state = state == State.UNVERIFIED ? State.VOUCHED : state;
   }
 
-  boolean isVouched() {
-    return state == State.VOUCHED;
-  }
-
-  boolean isSaidToHaveStopped(int node) {
-    return isVouched() && stopped.contains(node);
-  }
-
-  /** A vouch covers one restart check. */
-  void endVouch() {
-    state = isVouched() ? State.UNVERIFIED : state;
+  /** A vouch covers one restart check, so it is returned only once. */
+  boolean takeVouch() {
+    boolean vouched = state == State.VOUCHED;
+    state = vouched ? State.UNVERIFIED : state;
+    return vouched;
   }
 
   void onLoss() {

@@ -4,7 +4,6 @@ import dev.braid.log.Arbitration;
 import dev.braid.log.Epochs;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
-import dev.braid.log.Partner;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.store.Recovery;
 import dev.braid.protocol.model.ReplicaId;
@@ -14,13 +13,12 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Keeps a replica's {@link Epochs}, its bond and its partner on its disk, and fences the peers that
- * they supersede.
+ * Keeps a replica's {@link Epochs} and its bond on its disk, and fences the peers that they
+ * supersede.
  */
 final class EpochFile {
   private final ReplicaContext context;
   private final ReplicaFolder folder;
-  private final Memo memo;
   private final Epochs epochs;
   private final Supplier<List<Members>> views;
   private final Supplier<Directive> directive;
@@ -34,11 +32,6 @@ final class EpochFile {
   /** Whether this disk took the bond together with its epoch, and so has been bound throughout. */
   private boolean inherited;
 
-  private Optional<Partner> partner = Optional.empty();
-
-  /** The file as last synced, if there is one, and then as it is being written. */
-  private final List<Recovery.SavedEpochs> versions = new ArrayList<>();
-
   private Arbitration arbitration;
   private boolean changed;
   private int writing;
@@ -46,14 +39,12 @@ final class EpochFile {
   EpochFile(
       ReplicaContext context,
       ReplicaFolder folder,
-      Memo memo,
       Supplier<List<Members>> views,
       Supplier<Directive> directive) {
     this.directive = directive;
     this.views = views;
     this.context = context;
     this.folder = folder;
-    this.memo = memo;
     this.epochs = context.epochs();
     this.arbitration = Arbitration.none(context.log());
   }
@@ -65,10 +56,6 @@ final class EpochFile {
       bond = recovery.bond();
       inherited = recovery.isBondInherited();
     }
-    partner = recovery.epochFile().flatMap(Recovery.SavedEpochs::partner);
-    versions.clear();
-    recovery.epochFile().ifPresent(versions::add);
-    memo.onEpochFiles(List.copyOf(versions));
   }
 
   long own() {
@@ -89,19 +76,6 @@ final class EpochFile {
     changed = true;
   }
 
-  Optional<Partner> partner() {
-    return partner;
-  }
-
-  /** Does nothing while the file is being written, so that a disk that hangs gathers no queue. */
-  void name(Optional<Partner> chosen) {
-    if (writing == 0 && !chosen.equals(partner)) {
-      partner = chosen;
-      changed = true;
-      save();
-    }
-  }
-
   /** As last adopted. */
   Arbitration arbitration() {
     return arbitration;
@@ -118,20 +92,10 @@ final class EpochFile {
         changed |= epochs.advance(it.replica(), it.epoch());
       }
     }
-    if (bond.isPresent()
-        && bond.get().serial() < latest.slotOf(context.self()).serial()
-        && !hasARival(bond.get().against())) {
+    if (bond.isPresent() && bond.get().serial() < latest.slotOf(context.self()).serial()) {
       bond = Optional.empty();
       changed = true;
     }
-  }
-
-  /**
-   * One disk may have joined on this replica's pledge, and another with it as partner. So the bond
-   * lasts until one of the two has learnt of the other, and taken a later epoch.
-   */
-  private boolean hasARival(ReplicaId peer) {
-    return Epochs.supersedes(arbitration.epochOf(peer), epochs.of(peer));
   }
 
   /**
@@ -191,16 +155,9 @@ final class EpochFile {
       saved.removeIf(it -> it.replica().equals(context.self()));
       saved.add(new Epochs.Latest(context.self(), own));
       writing++;
-      versions.add(new Recovery.SavedEpochs(saved, bond.stream().toList(), inherited, partner));
-      memo.onEpochFiles(List.copyOf(versions));
-      folder.saveEpochs(versions.getLast(), this::onSaved);
+      folder.saveEpochs(
+          new Recovery.SavedEpochs(saved, bond.stream().toList(), inherited), () -> writing--);
     }
-  }
-
-  private void onSaved() {
-    versions.subList(0, versions.size() - writing).clear();
-    writing--;
-    memo.onEpochFiles(List.copyOf(versions));
   }
 
   void whenSaved(Runnable then) {

@@ -69,7 +69,6 @@ final class OpenLog implements Raft.Owner {
   final StateMachine machine;
   private final ReplicaContext context;
   private final RestartCheck restartCheck;
-  private final Memo memo;
   private final Owner owner;
   private Raft raft;
   private long joinedAt;
@@ -91,7 +90,7 @@ final class OpenLog implements Raft.Owner {
       Tail tail,
       Folder bulk,
       Checkpoint checkpoint,
-      Rejoin rejoin,
+      RestartCheck restartCheck,
       StateMachine machine,
       Owner owner) {
     this.context = context;
@@ -100,9 +99,7 @@ final class OpenLog implements Raft.Owner {
     this.scrubber = new Scrubber(context, archive, machine);
     this.server = new FileServer(context, archive, machine, scrubber::suspect);
     this.applier = new Applier(tail, archive, machine, this::onChange, this::onUnreadable);
-    this.restartCheck = rejoin.restartCheck();
-    this.memo = rejoin.memo;
-    memo.follow(tail);
+    this.restartCheck = restartCheck;
     this.machine = machine;
     this.owner = owner;
   }
@@ -180,24 +177,17 @@ final class OpenLog implements Raft.Owner {
   }
 
   /** Once synced, or a power cut could leave the asker waiting for an entry that nobody has. */
-  void testify(ReplicaId to, long nonce, boolean lost, long process, EpochFile epochs) {
+  void testify(ReplicaId to, long nonce, boolean lost, EpochFile epochs) {
     if (leadership != null && leadership.followers().isNewInquiry(nonce)) {
       forgetProgressOf(to.node());
     }
-    var testimony = testimony(nonce, lost).by(process);
+    var testimony = testimony(nonce, lost);
     epochs.whenSaved(() -> tail.whenDurable(() -> context.send(to, testimony)));
   }
 
   LogMessage.Testimony testimony(long nonce, boolean lost) {
     return new LogMessage.Testimony(
-        nonce,
-        tail.term(),
-        tail.last(),
-        applier.views(),
-        lost,
-        context.epochs().all(),
-        0,
-        hasJoined());
+        nonce, tail.term(), tail.last(), applier.views(), lost, context.epochs().all());
   }
 
   /**
@@ -370,7 +360,6 @@ final class OpenLog implements Raft.Owner {
         || Math.min(appliedIndex(), tail.durableIndex()) < tail.last().index()) {
       workedAt = context.nanos();
     }
-    memo.update();
     applier.applyUpTo(raft.commitIndex());
     if (leadership == null
         && raft.isLeader()

@@ -4,9 +4,7 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.store.Recovery;
-import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.ReplicaId;
-import dev.braid.protocol.port.Processes;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -15,23 +13,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * All that decides when a replica may take part, and with whom: what is known of its disk, its
- * inquiry, the epochs, the pledges and the memo. It also does the replica's duties as a witness.
+ * inquiry, the epochs and the pledges. It also does the replica's duties as a witness.
  */
 final class Rejoin {
   private static final Logger LOG = LoggerFactory.getLogger(Rejoin.class);
 
-  /**
-   * The replica's own, which sends nothing that a pledge forbids, or that the memo has yet to
-   * cover.
-   */
+  /** The replica's own, which sends nothing that a pledge forbids. */
   final ReplicaContext context;
 
   final DiskTrust trust;
   final EpochFile epochs;
   final Pledges pledges;
-  final Memo memo;
-  final PartnerChoice partners;
-  private final Processes processes;
   private RestartCheck restartCheck;
 
   /** The term that was found on a disk that has no log. */
@@ -43,16 +35,12 @@ final class Rejoin {
       Supplier<List<Members>> views,
       Supplier<Directive> directive) {
     this.trust = new DiskTrust(folder, given.settings().trustDisk());
-    this.memo = new Memo(folder.memos(), folder.name, trust);
-    this.epochs = new EpochFile(given, folder, memo, views, directive);
-    this.processes = folder.processes();
+    this.epochs = new EpochFile(given, folder, views, directive);
     this.pledges = new Pledges(given, epochs);
-    this.partners = new PartnerChoice(given, epochs, pledges);
     this.context =
         given.sendingBy(
             (to, epoch, message) -> {
               if (pledges.maySend(to, message)) {
-                memo.update();
                 given.transport().send(to, epoch, message);
               }
             });
@@ -64,46 +52,14 @@ final class Rejoin {
   }
 
   void inquireAnew() {
-    restartCheck = new RestartCheck(context, trust, epochs, pledges, memo);
-  }
-
-  /** Another disk may have acted as this replica. */
-  void distrust() {
-    trust.endVouch();
-    memo.erase();
-    inquireAnew();
-  }
-
-  /** False while a memo is on its way, which the next process would need. */
-  boolean prepareToStop() {
-    return !partners.onStopping() || memo.exists() || trust.isMarked();
-  }
-
-  /** Takes another's record of this replica's epoch, and says whether that undoes its joining. */
-  boolean isUndoneBy(long recorded) {
-    boolean superseded = restartCheck.isSupersededBy(recorded);
-    if (superseded) {
-      restartCheck.onSuperseded();
-    }
-    return superseded && restartCheck.isOver();
-  }
-
-  /** At each tick, while there is a log. */
-  void review(OpenLog open, boolean caughtUp, List<ReplicaId> listed) {
-    if (open.hasJoined()) {
-      pledges.review(open, caughtUp && !trust.isMarked(), listed);
-      partners.review(open.applier.views(), memo.canBeKept());
-      memo.begin(restartCheck);
-    }
-    epochs.save();
+    restartCheck = new RestartCheck(context, trust, epochs, pledges);
   }
 
   void load(Recovery recovery) {
+    epochs.load(recovery);
     if (recovery.isDamaged() || recovery.remembersLoss()) {
       trust.onLoss();
     }
-    memo.load(recovery);
-    epochs.load(recovery);
   }
 
   /** The folder has been tidied. */
@@ -122,47 +78,16 @@ final class Rejoin {
 
   /** Whether a message may be acted on. */
   boolean admits(ReplicaId from, long epoch, LogMessage message) {
-    partners.onHeard(from.node());
-    if (memo.exists()
-        && restartCheck.isOver()
-        && epochs.partner().orElseThrow().absent().equals(from)) {
-      memo.erase(); // So the partner has all that is committed while a memo lasts.
-    }
     return epochs.admits(from, epoch, message) && pledges.admits(from, epoch, message);
-  }
-
-  void receive(ReplicaId from, long epoch, LogMessage.OfPartner message) {
-    switch (message) {
-      case LogMessage.AskForPartner _ when restartCheck.isOver() ->
-          context.send(from, new LogMessage.PartnerOffered(processes.offer()));
-      case LogMessage.PartnerOffered(long process)
-          when restartCheck.isOver() && !context.epochs().isSuperseded(from, epoch) -> {
-        partners.onOffer(from, process);
-        epochs.whenSaved(() -> memo.begin(restartCheck));
-      }
-      case LogMessage.AskIfEnded(long process) when hasEnded(process) ->
-          context.send(from, new LogMessage.Ended(process));
-      case LogMessage.Ended(long process) -> restartCheck.hold.onEnded(process);
-      default -> {}
-    }
-  }
-
-  private boolean hasEnded(long process) {
-    return processes.hasEnded(process);
   }
 
   /** The log is null on an empty disk. */
   void testify(ReplicaId to, long nonce, OpenLog open) {
-    if (!restartCheck.isOver() && restartCheck.hold.isOn(to)) {
-      context.marks().hit("log.testimony_held");
-    } else if (open == null) {
+    if (open == null) {
       // It need not wait for its disk, since it will itself hear every epoch before it joins.
-      context.send(
-          to,
-          LogMessage.Testimony.ofEmpty(nonce, termWhileEmpty, context.epochs().all())
-              .by(processes.own()));
+      context.send(to, LogMessage.Testimony.ofEmpty(nonce, termWhileEmpty, context.epochs().all()));
     } else {
-      open.testify(to, nonce, trust.isLost(), processes.own(), epochs);
+      open.testify(to, nonce, trust.isLost(), epochs);
     }
   }
 
@@ -181,7 +106,6 @@ final class Rejoin {
     return cause
         + ", "
         + restartCheck.describe(views, directive)
-        + restartCheck.silentPartner().map(it -> "; it " + OfReplica.awaitingEndOf(it)).orElse("")
         + pledges.describe().map(it -> "; it " + it).orElse("");
   }
 }

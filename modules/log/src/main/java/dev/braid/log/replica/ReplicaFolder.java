@@ -9,8 +9,6 @@ import dev.braid.log.store.SmallFile;
 import dev.braid.protocol.codec.ClusterFormat;
 import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Folder;
-import dev.braid.protocol.port.Memos;
-import dev.braid.protocol.port.Processes;
 import java.util.List;
 
 /**
@@ -18,7 +16,6 @@ import java.util.List;
  * so that the log's own writes never wait behind reads and copies.
  */
 final class ReplicaFolder {
-  final String name;
   final Folder live;
   final Folder bulk;
   private final Disk disk;
@@ -28,17 +25,8 @@ final class ReplicaFolder {
   ReplicaFolder(Disk disk, String folder, ClusterFormat format) {
     this.format = format;
     this.disk = disk;
-    this.name = folder;
     this.live = disk.open(folder);
     this.bulk = disk.open(folder);
-  }
-
-  Memos memos() {
-    return disk.memos();
-  }
-
-  Processes processes() {
-    return disk.processes();
   }
 
   void noteLoss() {

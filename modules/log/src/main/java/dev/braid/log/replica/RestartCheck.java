@@ -5,11 +5,9 @@ import dev.braid.log.Arbitration.Pledge;
 import dev.braid.log.Epochs;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Members;
-import dev.braid.log.Partner;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.protocol.model.LogInfo;
-import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
@@ -43,16 +41,10 @@ import org.slf4j.LoggerFactory;
  * <p>If one witness is out, a {@link Pledge} may stand in for it. The controller then records the
  * epoch in its place. A replica that uses its own pledge inherits the bond, and the pledge passes
  * to its new epoch.
- *
- * <p>A disk that a {@link Memo} or a vouch shows to be current has forgotten nothing. If it names a
- * {@link Partner}, it asks only that one, whose record of the new epoch fences every other copy.
  */
 final class RestartCheck {
   private static final Logger LOG = LoggerFactory.getLogger(RestartCheck.class);
   private static final long RETRY_NANOS = 100 * Clock.MILLISECOND;
-
-  /** A second witness also notices faults that are beyond the promise, so it is given a chance. */
-  private static final long PATIENCE_NANOS = 2 * RETRY_NANOS;
 
   private enum Round {
     FIRST,
@@ -64,8 +56,6 @@ final class RestartCheck {
   private final DiskTrust trust;
   private final EpochFile epochs;
   private final Pledges pledges;
-  private final Memo memo;
-  final PartnerHold hold;
   private final Map<ReplicaId, LogMessage.Testimony> testimonies = new TreeMap<>();
 
   /** By peer, the nonce of its inquiry that was last answered with this one. */
@@ -75,16 +65,12 @@ final class RestartCheck {
   private long nonce;
 
   private long askAt;
-  private long patientUntil = Long.MAX_VALUE;
   private boolean warned;
 
   /** Null until the inquiry is over. */
   private Point floor;
 
-  RestartCheck(
-      ReplicaContext context, DiskTrust trust, EpochFile epochs, Pledges pledges, Memo memo) {
-    this.memo = memo;
-    this.hold = new PartnerHold(context, epochs, trust);
+  RestartCheck(ReplicaContext context, DiskTrust trust, EpochFile epochs, Pledges pledges) {
     this.pledges = pledges;
     this.epochs = epochs;
     this.trust = trust;
@@ -109,15 +95,11 @@ final class RestartCheck {
   void ask(List<Members> own, List<ReplicaId> hints) {
     if (context.nanos() >= askAt) {
       askAt = context.nanos() + RETRY_NANOS;
-      patientUntil = Math.min(patientUntil, context.nanos() + PATIENCE_NANOS);
       Set<ReplicaId> everyone = new TreeSet<>(hints);
       newest(own).forEach(members -> everyone.addAll(members.all()));
       everyone.remove(context.self());
       everyone.removeIf(this::isAskedLater);
       everyone.forEach(peer -> context.send(peer, new LogMessage.Inquire(nonce)));
-      if (!isOver()) {
-        hold.ask();
-      }
     }
   }
 
@@ -153,7 +135,6 @@ final class RestartCheck {
       return;
     }
     epochs.learn(from, testimony);
-    hold.hear(from, testimony);
     if (!isOver() && isSupersededBy(testimony.epochOf(context.self()))) {
       onSuperseded();
     }
@@ -209,23 +190,12 @@ final class RestartCheck {
   }
 
   private boolean hasTestified(ReplicaId peer) {
-    return testimonies.containsKey(peer) && counts(testimonies.get(peer)) && !isHeldUpBy(peer);
-  }
-
-  private boolean isHeldUpBy(ReplicaId witness) {
-    return !isOver() && !hold.allows(witness, testimonies.get(witness));
+    return testimonies.containsKey(peer) && counts(testimonies.get(peer));
   }
 
   /** What it is waiting for, in an operator's words. */
   String describe(List<Members> own, Directive directive) {
     Set<ReplicaId> missing = missing(own, directive);
-    for (ReplicaId witness : missing) {
-      if (testimonies.containsKey(witness)
-          && counts(testimonies.get(witness))
-          && isHeldUpBy(witness)) {
-        return "and " + OfReplica.awaitingEndOf(witness.node());
-      }
-    }
     List<Integer> lost =
         missing.stream().filter(testimonies::containsKey).map(ReplicaId::node).toList();
     return lost.isEmpty()
@@ -247,11 +217,6 @@ final class RestartCheck {
     LogMessage.Testimony its = testimonies.get(witness);
     return its != null
         && testimonies.values().stream().filter(it -> !it.last().isBehind(its.last())).count() == 1;
-  }
-
-  /** The node of a partner that has not answered. A vouch would wait for it. */
-  Optional<Integer> silentPartner() {
-    return hold.partner().filter(it -> !testimonies.containsKey(it.id())).map(it -> it.id().node());
   }
 
   void forget(int node) {
@@ -339,50 +304,20 @@ final class RestartCheck {
     return nonce;
   }
 
-  /** Says whether the inquiry is over. A vouch leaves no floor. */
+  /** Says whether the inquiry is over. A vouch ends it, or lifts the floor if it has ended. */
   boolean tryToConclude(List<Members> own, Directive directive) {
     forgetSuperseded();
-    if (!isOver() && round != Round.SAVING_EPOCH && !isVouchEnough()) {
-      tryToEndRound(own, directive);
-    }
-    if (isVouchEnough()) {
-      trust.endVouch();
+    if (trust.takeVouch()) {
       floor = Point.START;
+    } else if (!isOver() && round != Round.SAVING_EPOCH) {
+      if (missing(own, directive).isEmpty()) {
+        endRound(own, directive, Optional.empty());
+      } else {
+        findPledge(own, directive)
+            .ifPresent(it -> endRound(own, directive, it.bondOf(context.self())));
+      }
     }
     return isOver();
-  }
-
-  /** Another machine may have a memo for a copy of this disk, and only the partner would know. */
-  private boolean isVouchEnough() {
-    return trust.isVouched() && (isOver() || hold.partner().isEmpty());
-  }
-
-  private void tryToEndRound(List<Members> own, Directive directive) {
-    if (missing(own, directive).isEmpty()) {
-      endRound(own, directive, Optional.empty());
-      return;
-    }
-    Optional<Pledge> pledge = findPledge(own, directive);
-    if (pledge.isPresent()) {
-      endRound(own, directive, pledge.get().bondOf(context.self()));
-    } else if (epochs.partner().filter(it -> isEnough(it, own)).isPresent()) {
-      context.marks().hit("log.cleared_by_partner");
-      endRound(own, directive, Optional.empty());
-    }
-  }
-
-  /** Among other voters, a copy of this disk could have rejoined without the partner. */
-  private boolean isEnough(Partner partner, List<Members> own) {
-    LogMessage.Testimony its = testimonies.get(partner.id());
-    List<ReplicaId> voters = List.of(context.self(), partner.id(), partner.absent());
-    return its != null
-        && !its.lost()
-        && its.process() == partner.process()
-        && its.epochOf(context.self()) == epochs.own()
-        && (trust.isVouched()
-            || (memo.exists()
-                && context.nanos() >= patientUntil
-                && Pledges.allHave(newest(own), voters)));
   }
 
   private void endRound(List<Members> own, Directive directive, Optional<Bond> inherited) {
@@ -462,9 +397,7 @@ final class RestartCheck {
   }
 
   int term() {
-    return testimonies.values().stream()
-        .mapToInt(LogMessage.Testimony::term)
-        .reduce(memo.term(), Math::max);
+    return testimonies.values().stream().mapToInt(LogMessage.Testimony::term).max().orElse(0);
   }
 
   /** The peers that have a log to copy. */

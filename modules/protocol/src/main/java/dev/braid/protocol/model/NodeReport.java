@@ -3,9 +3,7 @@ package dev.braid.protocol.model;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * What one node is doing now: its replicas, and the lanes of the logs that it leads.
@@ -27,17 +25,7 @@ public record NodeReport(
     List<Notice> notices,
     NodeVersion version) {
   /** Something for an operator to know. A problem keeps the cluster from being healthy. */
-  public record Notice(boolean isProblem, String text) {
-    private static final String NEWER = ", whose disk is newer than its own";
-
-    public static Notice ofNewerDisk(int node, int ignored) {
-      return new Notice(true, "node " + node + " ignores node " + ignored + NEWER);
-    }
-
-    public boolean tellsOfANewerDisk() {
-      return text.endsWith(NEWER);
-    }
-  }
+  public record Notice(boolean isProblem, String text) {}
 
   /** A wall clock that is further than this from the median of the nodes' is reported. */
   public static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
@@ -93,23 +81,7 @@ public record NodeReport(
       long appliedIndex,
       long storedBytes,
       List<Integer> inSync,
-      String detail) {
-    private static final Pattern AWAITED_END = Pattern.compile("last process of node (\\d{1,9}) ");
-
-    /** For the detail of a replica that last worked with that node alone. */
-    public static String awaitingEndOf(int node) {
-      return "cannot tell that the last process of node " + node + " has ended";
-    }
-
-    /** The node that a vouch must say has stopped, if there is one. */
-    public Optional<Integer> awaitedEnd() {
-      return AWAITED_END
-          .matcher(detail)
-          .results()
-          .map(it -> Integer.valueOf(it.group(1)))
-          .findAny();
-    }
-  }
+      String detail) {}
 
   /**
    * One lane.

@@ -18,8 +18,4 @@ public interface Disk {
 
   /** Cheap, and perhaps a second out of date. */
   long freeBytes();
-
-  Memos memos();
-
-  Processes processes();
 }

@@ -39,13 +39,11 @@ final class DataFolder implements AutoCloseable {
   /** On Linux, this leads to the folder that was locked, whatever becomes of its name. */
   final Path path;
 
-  final int node;
   private final int descriptor;
   private FileChannel lock;
   private Object identity;
 
-  private DataFolder(Path name, int node) {
-    this.node = node;
+  private DataFolder(Path name) {
     this.name = name;
     this.descriptor = Kernel.hold(name);
     Path held = Path.of("/proc/self/fd/" + descriptor);
@@ -56,7 +54,7 @@ final class DataFolder implements AutoCloseable {
   static DataFolder lock(Path folder, int node) throws IOException {
     Path name = folder.toAbsolutePath().normalize();
     Folders.createDurably(name);
-    DataFolder data = new DataFolder(name, node);
+    DataFolder data = new DataFolder(name);
     try {
       data.takeLock();
       data.requireOwner(node);
@@ -123,11 +121,6 @@ final class DataFolder implements AutoCloseable {
 
   private static Object identityOf(Path folder) throws IOException {
     return Files.readAttributes(folder.resolve(LOCK), BasicFileAttributes.class).fileKey();
-  }
-
-  /** No other folder on this machine has it while this one is locked, not even a copy. */
-  String identity() {
-    return String.valueOf(identity);
   }
 
   /** False once it has been moved, emptied, unmounted or mounted over. */

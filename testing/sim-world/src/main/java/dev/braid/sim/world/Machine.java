@@ -29,7 +29,6 @@ public final class Machine {
   private long nanosPerEvent;
   private Optional<String> certifiedName = Optional.empty();
   private boolean powered = true;
-  private int powerCuts;
   private long wallSkewMillis;
   private Consumer<Throwable> onPanic = this::failTheRun;
   private Consumer<Runnable> taskRunner = Runnable::run;
@@ -81,30 +80,14 @@ public final class Machine {
     }
   }
 
-  /**
-   * Ends the process without a word to its peers, loses its memos, and loses or tears what was not
-   * synced.
-   */
+  /** Ends the process without a word to its peers, and loses or tears what was not synced. */
   public void losePower() {
     world.say("power loss on " + this);
     if (isUp()) {
       process.end(false);
     }
     powered = false;
-    powerCuts++;
     disk.losePageCache();
-    disk.memos().clear();
-    disk.processes.onPowerCut();
-  }
-
-  /** Ends the process as an orderly stop does, which leaves word of that on the disk. */
-  public void exit() {
-    kill();
-    disk.processes.save();
-  }
-
-  public int powerCuts() {
-    return powerCuts;
   }
 
   /** Freezes the process. Its clock runs on, and its connections stay open. */

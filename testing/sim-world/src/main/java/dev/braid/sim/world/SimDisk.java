@@ -4,7 +4,6 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Folder;
-import dev.braid.protocol.port.Processes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +30,8 @@ public final class SimDisk implements Disk {
   /** The whole disk at one moment, to be rolled back to. */
   public static final class Backup {
     private final NavigableMap<String, NavigableMap<String, SimFile>> folders;
-    private final List<Long> ended;
 
-    private Backup(NavigableMap<String, NavigableMap<String, SimFile>> folders, List<Long> ended) {
-      this.ended = ended;
+    private Backup(NavigableMap<String, NavigableMap<String, SimFile>> folders) {
       this.folders = folders;
     }
   }
@@ -44,8 +41,6 @@ public final class SimDisk implements Disk {
   private final World world;
   private final Machine machine;
   private final Dice dice;
-  private final SimMemos memos;
-  final SimProcesses processes;
   private NavigableMap<String, NavigableMap<String, SimFile>> folders = new TreeMap<>();
   private Consumer<byte[]> onDurable = bytes -> {};
   private long stalledUntil;
@@ -64,8 +59,6 @@ public final class SimDisk implements Disk {
     this.world = world;
     this.machine = machine;
     this.dice = dice;
-    this.memos = new SimMemos(machine);
-    this.processes = new SimProcesses(machine);
   }
 
   @Override
@@ -79,16 +72,6 @@ public final class SimDisk implements Disk {
       files(folder);
     }
     return new SimFolder(world, this, machine.process(), folder, dice.fork());
-  }
-
-  @Override
-  public SimMemos memos() {
-    return memos;
-  }
-
-  @Override
-  public Processes processes() {
-    return processes;
   }
 
   @Override
@@ -133,7 +116,6 @@ public final class SimDisk implements Disk {
 
   /** A new process waits for no sync of an earlier one. */
   void onBoot() {
-    processes.onStart();
     syncsEndAt = 0;
     slowerSyncsEndAt = 0;
   }
@@ -158,11 +140,11 @@ public final class SimDisk implements Disk {
   }
 
   public void wipe() {
-    restore(new Backup(new TreeMap<>(), List.of()));
+    restore(new Backup(new TreeMap<>()));
   }
 
   public Backup backUp() {
-    return new Backup(copyOf(folders), processes.onDisk);
+    return new Backup(copyOf(folders));
   }
 
   public void restore(Backup backup) {
@@ -170,7 +152,6 @@ public final class SimDisk implements Disk {
     world.say(machine + (backup.folders.isEmpty() ? " is wiped" : " is rolled back"));
     freeBytes += usedBytes();
     folders = copyOf(backup.folders);
-    processes.onDisk = backup.ended;
     freeBytes = Math.max(0, freeBytes - usedBytes());
   }
 

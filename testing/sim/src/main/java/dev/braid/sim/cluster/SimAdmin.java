@@ -48,14 +48,10 @@ public final class SimAdmin {
 
   /** Swears that a node's disk is not an old copy. Returns at once. */
   public void vouch(SimNode node) {
-    vouch(node, List.of());
-  }
-
-  /** The same, and that those others have stopped. */
-  public void vouch(SimNode node, List<SimNode> stopped) {
-    var vouch = new Operation.Vouch(0, 0, "a test", stopped.stream().map(SimNode::id).toList());
     Contact only = new Contact(List.of(node.machine().address()), "");
-    host.loop().execute(() -> Call.start(host, only, vouch, SECOND, _ -> {}));
+    host.loop()
+        .execute(
+            () -> Call.start(host, only, new Operation.Vouch(0, 0, "a test"), SECOND, _ -> {}));
   }
 
   public Result call(Operation operation) {

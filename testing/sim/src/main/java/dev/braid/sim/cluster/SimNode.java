@@ -76,7 +76,7 @@ public final class SimNode {
     if (machine.isUp() && !stopping) {
       stopping = true;
       Broker running = broker;
-      host.loop().execute(() -> running.stop(machine::exit));
+      host.loop().execute(() -> running.stop(machine::kill));
     }
   }
 

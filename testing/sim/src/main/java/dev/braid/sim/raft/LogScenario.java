@@ -158,7 +158,7 @@ public final class LogScenario implements Target {
         () ->
             node.tally()
                 .filter(_ -> nemesis.mayBeVouchedFor(machine))
-                .ifPresent(tally -> tally.replica().vouch(List.of())));
+                .ifPresent(tally -> tally.replica().vouch()));
   }
 
   private void auditOne() {

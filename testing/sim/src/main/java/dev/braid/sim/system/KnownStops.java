@@ -28,10 +28,6 @@ public final class KnownStops {
     this.cluster = cluster;
   }
 
-  LostPartners partners() {
-    return restarts.partners;
-  }
-
   boolean isAnyStopped() {
     return !stopped().isEmpty();
   }

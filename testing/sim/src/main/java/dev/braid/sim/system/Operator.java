@@ -17,7 +17,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /**
  * Gives commands at random times and just after faults, going by a view that may be stale. Each
@@ -56,7 +55,7 @@ public final class Operator {
   private final Set<Integer> vouchedFor = new TreeSet<>();
   private final Refunds refunds;
   private final KnownStops stops;
-  private final Set<String> knownBugs = new TreeSet<>();
+  private Set<String> knownBugs = Set.of();
 
   Operator(
       SimCluster cluster,
@@ -75,21 +74,6 @@ public final class Operator {
     this.mix = dice.swarm(List.of(Action.values()), dice.pick(List.of(0.25, 0.6, 1.0)));
     this.refunds = new Refunds(cluster, commands, dice.fork());
     this.stops = stops;
-    endLastingHolds(List.of());
-  }
-
-  /** Does as health says, once a hold has lasted. The seed is counted apart. */
-  private void endLastingHolds(List<LostPartners.Hold> earlier) {
-    List<LostPartners.Hold> holds = stops.partners().holds();
-    for (LostPartners.Hold hold : holds) {
-      if (earlier.contains(hold)) {
-        knownBugs.add(LostPartners.BUG);
-        world.say("stopped by " + LostPartners.BUG);
-        vouchIfTrue(hold.holder());
-        vouchIfTrue(hold.partner());
-      }
-    }
-    world.after(STOPPED_NANOS, () -> endLastingHolds(holds));
   }
 
   /** Runs the world until the topics that it will work on exist. */
@@ -164,13 +148,7 @@ public final class Operator {
     if (nemesis.mayBeVouchedFor(node.machine())) {
       nemesis.onVouch();
       vouchedFor.add(node.id());
-      Stream<SimNode> stopped = stops.partners().stoppedFor(node);
-      cluster
-          .admin()
-          .vouch(
-              node,
-              Stream.concat(stopped, cluster.nodes().stream().filter(SimNode::isDestroyed))
-                  .toList());
+      cluster.admin().vouch(node);
     }
   }
 
@@ -214,7 +192,7 @@ public final class Operator {
     }
     List<SimNode> heldBack = lostOne ? stops.match() : List.of();
     if (!heldBack.isEmpty()) {
-      knownBugs.add(Restarts.BUG);
+      knownBugs = Set.of(Restarts.BUG);
       // The seed is counted apart, and goes on so that its safety is still checked.
       world.say("stopped by " + knownBugs);
       vouchAndRepeatIfFenced(heldBack, left);

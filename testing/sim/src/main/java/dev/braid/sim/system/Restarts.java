@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import dev.braid.broker.node.Broker;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport.OfReplica;
-import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.fault.Nemesis;
@@ -27,7 +26,7 @@ import java.util.stream.Stream;
 /**
  * Recognises the open bug restart-beside-an-outage, and nothing else: a node has restarted, has had
  * no chance since to hear from all of a log's replicas, and waits for one that is out of its reach.
- * No pledge or memo should have spared it that wait.
+ * No pledge should have spared it that wait.
  */
 final class Restarts {
   static final String BUG = "restart-beside-an-outage";
@@ -39,12 +38,10 @@ final class Restarts {
 
   private static final Pattern AWAITED = Pattern.compile("waits to hear from nodes \\[(.+)]");
 
-  final LostPartners partners;
   private final SimCluster cluster;
   private final Nemesis nemesis;
   private final SimNetwork network;
   private final DuePledges pledges;
-  private final DueMemos memos;
 
   /** By node, its process at the last look. */
   private final Map<Integer, Broker> processes = new HashMap<>();
@@ -63,15 +60,12 @@ final class Restarts {
     this.nemesis = nemesis;
     this.network = cluster.world().network();
     this.pledges = new DuePledges(cluster, nemesis);
-    this.memos = new DueMemos(cluster, nemesis);
-    this.partners = new LostPartners(cluster, seen);
     look();
   }
 
   private void look() {
     looks.keySet().retainAll(cluster.nodes().stream().map(SimNode::broker).toList());
     pledges.look();
-    memos.look();
     seen.addAll(cluster.nodes());
     for (SimNode node : cluster.nodes()) {
       Broker before = processes.put(node.id(), node.broker());
@@ -87,17 +81,12 @@ final class Restarts {
     cluster.world().after(LOOK_NANOS, this::look);
   }
 
-  /**
-   * Whether the bug, or that of {@link LostPartners}, keeps this node's replica from taking part
-   * just now.
-   */
+  /** Whether the bug keeps this node's replica from taking part just now. */
   boolean holdsBack(SimNode node, int log) {
     Set<Integer> awaited = new HashSet<>();
     for (OfReplica replica : node.broker().report().replicas()) {
       Matcher names = AWAITED.matcher(replica.detail());
-      if (replica.log() == log && replica.role() == Role.WAITING && partners.holdsBack(node, log)) {
-        return true;
-      } else if (replica.log() == log && names.find()) {
+      if (replica.log() == log && names.find()) {
         Stream.of(names.group(1).split(", "))
             .map(Integer::valueOf)
             .filter(other -> mustWait(node, replica, other))
@@ -117,7 +106,7 @@ final class Restarts {
   /** One that has joined on a pledge may lack entries that only the pledger has. */
   private boolean mustWait(SimNode node, OfReplica replica, int awaited) {
     return switch (replica.role()) {
-      case WAITING -> !pledges.shouldClear(node, replica.log()) && !memos.shouldClear(node);
+      case WAITING -> !pledges.shouldClear(node, replica.log());
       case CATCHING_UP ->
           cluster.nodes().stream().noneMatch(it -> it.leads(replica.log()))
               && hadMoreThanAllInReach(node, replica.log(), awaited);

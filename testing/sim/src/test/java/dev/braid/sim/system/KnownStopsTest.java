@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /**
- * The seeds excuse the stops of three open bugs. Each is shown to be matched; and a planted bug,
+ * The seeds excuse the stops of two open bugs. Each is shown to be matched; and a planted bug,
  * whose replica says the very same of its wait, is shown not to be.
  */
 class KnownStopsTest {
@@ -98,30 +98,6 @@ class KnownStopsTest {
         new Mutant().replace("log.replica.RestartCheck", "isOfTheLatestProcess", Mutant.NO);
 
     assertThat(play(deaf, "restart late in the outage")).isEqualTo(CAUGHT);
-  }
-
-  @Test
-  void aWaitAfterAPowerCutAmongThreeIsExcused() {
-    assertThat(new Stories().apply("power cut among three")).isEqualTo(EXCUSED);
-  }
-
-  @Test
-  void aWaitBesideAMemoThatIsNotUsedIsNot() throws ReflectiveOperationException {
-    Mutant forgetful = new Mutant().replace("log.replica.Memo", "exists", Mutant.NO);
-
-    assertThat(play(forgetful, "kill among three")).isEqualTo(CAUGHT);
-  }
-
-  @Test
-  void aWaitForAPartnerThatLostPowerIsExcused() {
-    assertThat(new Stories().apply("the partners lose power")).isEqualTo(EXCUSED);
-  }
-
-  @Test
-  void aWaitForOneThatWasKilledIsNot() throws ReflectiveOperationException {
-    Mutant unsure = new Mutant().replace("log.replica.Rejoin", "hasEnded", Mutant.NO);
-
-    assertThat(play(unsure, "the partners are killed")).isEqualTo(CAUGHT);
   }
 
   @Test
@@ -208,12 +184,8 @@ class KnownStopsTest {
           switch (story) {
             case "restart beside a destroyed node" -> destroyC(true);
             case "destroyed node" -> destroyC(false);
-            case "restart with the outage" -> restartAfter(0, 9, Machine::kill);
-            case "restart late in the outage" -> restartAfter(6 * SECOND, 9, Machine::kill);
-            case "kill among three" -> restartAfter(25 * SECOND, 3, Machine::kill);
-            case "power cut among three" -> restartAfter(25 * SECOND, 3, Machine::losePower);
-            case "the partners lose power" -> restartPartners(Machine::losePower);
-            case "the partners are killed" -> restartPartners(Machine::kill);
+            case "restart with the outage" -> restartAfter(0);
+            case "restart late in the outage" -> restartAfter(6 * SECOND);
             case "the pledger is ahead" -> losePledger(true);
             case "the pledger is level" -> losePledger(false);
             case "the controller goes in the outage" -> loseTheController(0);
@@ -237,27 +209,15 @@ class KnownStopsTest {
       return !it.stops.match().isEmpty();
     }
 
-    private static boolean restartAfter(long nanos, int nodes, Consumer<Machine> end) {
-      Watched it = new Watched(nodes);
+    private static boolean restartAfter(long nanos) {
+      Watched it = new Watched(9);
       it.c.machine().losePower();
       it.world.runFor(nanos);
-      end.accept(it.a.machine());
+      it.a.machine().kill();
       it.a.start();
       it.world.runFor(5 * SECOND);
 
       assertThat(it.detailOf(it.a)).contains(waitsFor(it.c.id()));
-      return it.restarts.holdsBack(it.a, it.lane.log());
-    }
-
-    private static boolean restartPartners(Consumer<Machine> end) {
-      Watched it = new Watched(3);
-      it.c.machine().kill();
-      it.world.runFor(20 * SECOND);
-      List.of(it.a, it.b).forEach(node -> end.accept(node.machine()));
-      List.of(it.a, it.b, it.c).forEach(SimNode::start);
-      it.world.runFor(5 * SECOND);
-
-      assertThat(it.replicaOn(it.a).awaitedEnd()).contains(it.b.id());
       return it.restarts.holdsBack(it.a, it.lane.log());
     }
 

@@ -5,8 +5,6 @@ import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
 import dev.braid.protocol.port.Loop;
-import dev.braid.protocol.port.Memos;
-import dev.braid.protocol.port.Processes;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -36,16 +34,6 @@ final class FaultyDisk implements Disk {
   @Override
   public Folder open(String folder) {
     return new HeldFolder(real.open(folder));
-  }
-
-  @Override
-  public Memos memos() {
-    return real.memos();
-  }
-
-  @Override
-  public Processes processes() {
-    return real.processes();
   }
 
   @Override
