@@ -35,6 +35,8 @@ In the simulator, from three nodes to six (`GrowthTest`). Twelve lanes had all t
 From 288 simulated nodes to 300, with 2,000 lanes and 3,300 messages a second over 60,000 uneven keys, 77 lanes moved in the first 30 s. The metadata did not change in the next 60 s.
 The twelve added logs had 0.85 to 1.40 of the mean traffic. That was one run, which stored too little for any exchange of followers.
 
+Three real nodes with 384 MiB each grew to six, in three zones, under a producer. A minute later each stored 116 to 268 MiB, and led 18 to 47 messages a second. No send failed. Latency was not measured.
+
 ## Shrinking
 
 A log is never removed, and the limit on lanes was 8,000 for each. So twelve nodes that had been drained to three accepted 60,000 lanes, where their heaps hold 24,000.

@@ -23,10 +23,13 @@ Letting the seeds lose disks during the founding showed two more forms:
 
 None. It loses nothing, and a founder that is started again, empty and under its own ID, ends the wait.
 
+`braid cluster init` makes it rarer. It begins only once all three founders answer, names one that does not, and tells one that restarts again. In `InitTest`, a founder restarts at each of 22 moments, with its disk and without, and the cluster always forms.
+
 - **Doing without the third's testimony** was not built, since it is not safe. Two empty disks cannot tell a new cluster from two unmounted volumes, and would found a second one whenever `--format` was repeated and the intact node was out.
   To skip only the second round would close a few milliseconds, and let two machines with one ID each elect a leader beside one other founder.
 - **Built and run: the controller's first election waits until every founder has the log,** as those of other logs do. A late founder then cannot pass for wiped.
   But in the simulator, a founder whose disk hung after it had testified, and which was then destroyed, stopped the founding, and no vouch helped. Today that cluster forms. One stop would only replace another, so it was not kept.
+- **Letting two lost founders count each other while no cluster ID is known** was thought through, and not built. It would pass the second marked case, but covers only the first commit. To cover the rest, the controller must wait for a late founder, which is the stop above.
 
 ## Cost
 

@@ -21,6 +21,8 @@ That was thought through, and not built. The successors would have to be bound t
 
 **Tried, and undone:** a recalled slice reads on until it happens to be out of every call. The marked case then passes, but only because the slice is never returned: after 45 s the message was still not isolated. So it could never change workers or be parked, which is a stop.
 
+**Thought through, and not built:** a recalled slice goes on with the keys that have no slow call. Its successor would then repeat all of those messages, unless the worker remembered each offset that it had handled.
+
 ## Cost
 
 A recall may last one retry longer. An `Assign` now cancels a `Revoke`; a worker that ignores that returns the slice, as before.

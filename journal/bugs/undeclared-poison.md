@@ -19,6 +19,8 @@ Whenever it parks the poison, a lock that lasts a little longer parks a sound pa
 
 The message is reported as stuck, and `group dead-letter` frees the lane. The example now calls PostgreSQL's data errors poison, and `group alter --attempts` says what counts.
 
+[`group pass`](../passing.md) lets the children go on, and needs no judgement of the message. It is off by default.
+
 ## Cost
 
 None.
