@@ -1,5 +1,6 @@
 package dev.braid.broker.controller;
 
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
@@ -28,10 +29,11 @@ final class ByteShares {
   private final Collection<LogInfo> logs;
   private final Map<Integer, Long> stored = new HashMap<>();
 
-  ByteShares(NodeContext node, NodeUses uses) {
+  /** The metadata is the controller's own, since its node's copy may be behind. */
+  ByteShares(NodeContext node, ClusterMetadata metadata, NodeUses uses) {
     this.node = node;
     this.uses = uses;
-    this.logs = node.metadata().logsOfLanes();
+    this.logs = metadata.logsOfLanes();
     logs.forEach(
         log ->
             log.wanted().forEach(it -> stored.merge(it.node(), uses.storedBytes(log), Long::sum)));

@@ -421,7 +421,7 @@ final class ControllerLeader {
     }
     exchangeAt = now + EXCHANGE_NANOS;
     return new Placement(metadata, node.tuning().logsPerNode(), Set.of(), Set.of(), stalled)
-        .exchange(new ByteShares(node, uses).exchanges());
+        .exchange(new ByteShares(node, metadata, uses).exchanges());
   }
 
   /** It reads every log and lane, and with the same directory would come to the same answer. */

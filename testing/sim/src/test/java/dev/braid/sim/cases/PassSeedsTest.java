@@ -1,24 +1,26 @@
 package dev.braid.sim.cases;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.Tuning;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.Dice;
 import java.time.Duration;
-import dev.braid.protocol.model.GroupSettings;
 import java.util.HashSet;
-import dev.braid.protocol.model.LaneInfo;
 import java.util.List;
-import dev.braid.log.LogSettings;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import dev.braid.protocol.model.NodeReport;
-import dev.braid.protocol.wire.Operation;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.braid.protocol.wire.Result;
 import java.util.Set;
-import dev.braid.sim.cluster.SimNode;
-import dev.braid.protocol.model.TopicSettings;
-import dev.braid.broker.Tuning;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.braid.protocol.port.Clock.MILLISECOND;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /**
  * A group passes its stuck orders, while lanes split and merge, nodes and workers crash, and an
  * operator parks, releases and mends orders. In the end it is owed every message, in order.
@@ -45,7 +47,8 @@ class PassSeedsTest {
     ledger = shop.crew("ledger", GroupSettings.DEFAULT.withStrict(seed % 4 != 0));
     ledger.group.mayPass();
     shop.admin.call(new Operation.PassStuck(Shop.TOPIC, "ledger", true), Result.Done.class);
-    shop.admin.call(new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 0), Result.Done.class);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 0), Result.Done.class);
     hire(1 + (int) (seed % 3));
     Traffic others = shop.everyone().at(20);
     for (int i = 0; i < ORDERS; i++) {
@@ -107,7 +110,10 @@ class PassSeedsTest {
         for (NodeReport.OfCursor cursor : lane.cursors()) {
           cursor.stuck().stream()
               .filter(_ -> dice.chance(parkChance))
-              .map(it -> new Operation.DeadLetterMessage(lane.lane(), cursor.group(), it.failure().id()))
+              .map(
+                  it ->
+                      new Operation.DeadLetterMessage(
+                          lane.lane(), cursor.group(), it.failure().id()))
               .forEach(it -> shop.admin.start(it, _ -> {}));
           cursor.parked().stream()
               .filter(_ -> dice.chance(releaseChance))
