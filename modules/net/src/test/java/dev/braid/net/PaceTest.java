@@ -22,6 +22,35 @@ class PaceTest {
     assertThat(longestNapMicros(Pace.ofNode(), 30_000, 20)).isBetween(1L, 250L);
   }
 
+  @Test
+  void onlyAGatewayStopsNappingAmongLargeWrites() {
+    assertThat(napAfterWrites(Pace.ofGateway(), 10_000)).isZero();
+    assertThat(napAfterWrites(Pace.ofGateway(), 300)).isPositive();
+    assertThat(napAfterWrites(Pace.ofClients(), 10_000)).isPositive();
+  }
+
+  @Test
+  void aLoopStaysLoadedThroughALullAndWhileItIsHelped() {
+    Pace pace = Pace.ofNode();
+    StringBuilder loaded = new StringBuilder();
+    long now = 0;
+    for (char workedMillis : "4444448888881444444422222".toCharArray()) {
+      now += 10 * Clock.MILLISECOND;
+      pace.endTurn(now - (workedMillis - '0') * Clock.MILLISECOND, now);
+      loaded.append(pace.isLoaded() ? 'L' : '-');
+    }
+    assertThat(loaded).matches("-{6,9}L{12,16}-+");
+  }
+
+  private static long napAfterWrites(Pace pace, int bytes) {
+    long now = 10 * Clock.MILLISECOND;
+    for (int i = 0; i < 100; i++) {
+      pace.countWrite(bytes);
+    }
+    pace.beginTurn(now);
+    return pace.endTurn(now, now);
+  }
+
   /** In the second half of a second of evenly spaced events. */
   private static long longestNapMicros(Pace pace, long perSecond, long microsEach) {
     long gap = Clock.SECOND / perSecond;
