@@ -1,6 +1,5 @@
 package dev.braid.log.raft;
 
-import dev.braid.log.ReplicaContext;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
 
@@ -15,15 +14,23 @@ final class CatchUp {
    */
   private static final int SHARE = 4;
 
-  /** A fifth of the usual time between entries, so that it gains on even the busiest log. */
-  private static final long NANOS_PER_ENTRY = 400_000;
+  /** So many go at once for each new one, so a catch-up is shorter than the absence was. */
+  private static final int FREE_PER_NEW_ENTRY = 2;
 
-  private CatchUp() {}
+  private long lastsUntil = Long.MIN_VALUE;
+  private long lastIndex;
+  private long freeEntries;
 
-  static long pauseNanos(ReplicaContext context, List<byte[]> frames) {
-    long bytes = frames.stream().mapToLong(frame -> frame.length).sum();
-    return Math.min(
-        frames.size() * NANOS_PER_ENTRY,
-        bytes * SHARE * Clock.SECOND / context.settings().copyBytesPerSecond());
+  /** Before these entries go, of a log that now ends at that index. */
+  long pauseNanos(List<byte[]> frames, long endIndex, long now, long copyBytesPerSecond) {
+    freeEntries = now < lastsUntil ? freeEntries + FREE_PER_NEW_ENTRY * (endIndex - lastIndex) : 0;
+    lastsUntil = now + Clock.SECOND;
+    lastIndex = endIndex;
+    long free = Math.clamp(freeEntries, 0, frames.size());
+    freeEntries -= free;
+    long bytes = frames.stream().skip(free).mapToLong(frame -> frame.length).sum();
+    long nanos = bytes * SHARE * Clock.SECOND / copyBytesPerSecond;
+    // Commits may need it meanwhile, if the other follower fails.
+    return Math.min(nanos, Followers.QUIET_NANOS / 2);
   }
 }

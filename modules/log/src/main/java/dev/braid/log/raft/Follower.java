@@ -12,6 +12,7 @@ public final class Follower {
   long unfitAt = Long.MIN_VALUE;
   DiskSpace space = DiskSpace.UNKNOWN;
   boolean loading;
+  final CatchUp catchUp = new CatchUp();
   private boolean intact;
 
   /** Another follower is on its machine, so the two together are one copy. */

@@ -99,9 +99,10 @@ final class Followers {
           frames -> {
             follower.loading = false;
             if (!frames.isEmpty() && first.frame() == null && canSpare(follower)) {
-              context
-                  .loop()
-                  .schedule(CatchUp.pauseNanos(context, frames), () -> send.accept(frames));
+              long rate = context.settings().copyBytesPerSecond();
+              long pause =
+                  follower.catchUp.pauseNanos(frames, tail.last().index(), context.nanos(), rate);
+              context.loop().schedule(pause, () -> send.accept(frames));
             } else if (!frames.isEmpty()) {
               send.accept(frames);
             } else if (tail.holds(first.point())) {
