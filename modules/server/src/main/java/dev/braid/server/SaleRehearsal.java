@@ -1,10 +1,13 @@
 package dev.braid.server;
 
+import static dev.braid.protocol.Invariant.check;
+
 import dev.braid.broker.BrokerSettings;
 import dev.braid.broker.Tuning;
 import dev.braid.broker.node.Broker;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
+import dev.braid.client.core.Link;
 import dev.braid.client.core.producer.ProducerBudget;
 import dev.braid.client.core.producer.ProducerCore;
 import dev.braid.client.core.producer.Send;
@@ -12,19 +15,17 @@ import dev.braid.client.core.worker.HandlerCall;
 import dev.braid.client.core.worker.HandlerLimits;
 import dev.braid.client.core.worker.WorkerCore;
 import dev.braid.log.LogSettings;
-import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.NodeInfo;
-import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
-import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.AppendsWriter;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
@@ -44,8 +45,8 @@ import java.util.stream.IntStream;
  * stalled its loop for 100 ms.
  */
 final class SaleRehearsal {
-  /** Reflection writes code for a record once it has been used about half this often. */
-  private static final int CROWD = 256;
+  /** A method is compiled once it has run about half this often. */
+  private static final int CROWD = 512;
 
   private static final String TOPIC = "rehearsal";
   private static final int NODES = 3;
@@ -65,6 +66,7 @@ final class SaleRehearsal {
   private long sent;
   private long handled;
   private long hired;
+  private int refused;
 
   SaleRehearsal(Runnable betweenSteps) {
     this.betweenSteps = betweenSteps;
@@ -85,22 +87,46 @@ final class SaleRehearsal {
 
   static void playUnheard(Runnable betweenSteps) {
     betweenSteps.run();
-    refuseCrowd();
     Logging.silently( // The log must not tell of nodes and splits that are not real.
         () -> new SaleRehearsal(betweenSteps).play());
   }
 
   /** The small sale has one producer to tell of its split, and a real one has thousands. */
-  private static void refuseCrowd() {
-    Routes routes =
-        new Routes(
-            List.of(new Routes.ToLane(2, 1, Range.ALL)),
-            List.of(new Routes.ToLog(1, 1, 1, List.of(1))),
-            List.of(new Routes.ToNode(1, new Address("node", 1))));
+  private void refuseCrowd(LaneInfo sealed) {
+    int leader =
+        brokers.getFirst().view().logs().stream()
+            .filter(it -> it.id() == sealed.log())
+            .findAny()
+            .orElseThrow()
+            .leader();
+    Link link =
+        new Link(
+            clients,
+            contact,
+            0,
+            leader,
+            contact.seeds().get(leader - 1),
+            new Link.Listener() {
+              @Override
+              public void onReply(Link from, Reply reply) {
+                refused +=
+                    reply instanceof Reply.Refused it && it.refusal() instanceof Refusal.Sealed
+                        ? 1
+                        : 0;
+              }
+
+              @Override
+              public void onLost(Link lost) {}
+            });
     for (int i = 0; i < CROWD; i++) {
-      Reply.CODEC.decode(
-          Reply.CODEC.encode(new Reply.Refused(1, i, 0, new Refusal.Sealed(0, 0, 0, routes))));
+      byte[] record = Records.encode(2L + i, 0, 0, Message.of("hot", "order", new byte[0]));
+      link.send(
+          new AppendsWriter(sealed.topic())
+              .add(sealed.id(), 0, 0, 0, 0, 0, false, 0, null, record, 0, record.length)
+              .finishRequest());
     }
+    runUntil(() -> refused == CROWD);
+    check(refused == CROWD, "the crowd is told of the split");
   }
 
   /** Returns the cluster as the rehearsal leaves it. */
@@ -118,9 +144,11 @@ final class SaleRehearsal {
     for (int i = 0; i < 100; i++) {
       send(producer, "quiet-" + i, 40 * Clock.MILLISECOND);
     }
+    LaneInfo parent = brokers.getFirst().view().lanes().getFirst();
     for (int i = 0; i < 400; i++) {
       send(producer, "hot", Clock.MILLISECOND / 4);
     }
+    refuseCrowd(parent);
     runUntilSealed(Seal.Kind.MERGE);
     moveALane();
     hire("late");
