@@ -5,6 +5,8 @@ import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.log.replica.Replica;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LogInfo;
 
 /** One Raft term as the leader of a log of lanes, and all that a leader's duties share. */
 public record LeaderContext(
@@ -30,6 +32,13 @@ public record LeaderContext(
 
   public void mark(String branch) {
     node.marks().hit(branch);
+  }
+
+  /** The node that leads a log, as far as is known here; or else a number that no other has. */
+  public int leaderOf(int other) {
+    int leader =
+        other == log ? node.id() : metadata().log(other).map(LogInfo::leader).orElse(Ids.NO_NODE);
+    return leader == Ids.NO_NODE ? -other : leader;
   }
 
   public boolean isOver() {

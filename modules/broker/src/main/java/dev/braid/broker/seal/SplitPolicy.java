@@ -216,10 +216,13 @@ final class SplitPolicy {
 
   /**
    * With more children than logs, a few more give every log the same number. With logs to spare, a
-   * large split takes more of them, since nobody knows how much room a broker has left.
+   * large split takes more of them, since nobody knows how much room a broker has left. A log that
+   * a node leads in place of another does not count.
    */
   private int fitToLogs(int ways) {
-    int logs = Math.max(1, context.metadata().logsOfLanes().size());
+    var all = context.metadata().logsOfLanes();
+    long leaders = all.stream().map(log -> context.leaderOf(log.id())).distinct().count();
+    int logs = Math.clamp(leaders * context.tuning().logsPerNode(), 1, Math.max(1, all.size()));
     if (ways >= LARGE_WAYS && ways < logs) {
       return Math.clamp(Math.min(2 * ways, logs - logs / 6), ways, MAX_WAYS);
     }
