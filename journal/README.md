@@ -67,6 +67,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Passing a stuck sub-key](passing.md): holds in the children, and no copy
 - [One scan for all slices](backlogs.md) of a backlog
 - [News of a split](split-news.md): every node tells some producers, so that the parent refuses few
+- [Traces](traces.md): where a sale's slow messages spent their time, and what that changed
 - [A cheaper controller](cheaper-controller.md): lanes as runs, and changes down a tree of nodes
 - [Added nodes](added-nodes.md) take their share of traffic and bytes
 - [What grows with the cluster](scale.md), and [with lineage, groups and producers](age.md)
