@@ -1114,3 +1114,7 @@ That mark now ends before the nodes start, as in the other timetables. The fault
 ## A Snappy block that declares two gigabytes
 
 `KafkaBadInputIT` expected `MESSAGE_TOO_LARGE` for a block of seven bytes that declares 2 GB. The updated Snappy library sees that seven bytes cannot hold so much, so the answer is now `INVALID_RECORD`, and the test expects exactly that. Nothing may be stored, as before, and a sound block of 20 MB is still too large.
+
+## The audit line of a split
+
+`StormTest` allowed a split two lines in the nodes' logs, however many producers it redirects. An operator's split now has an audit line too, so the test names those three lines.

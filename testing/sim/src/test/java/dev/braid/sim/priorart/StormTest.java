@@ -47,7 +47,7 @@ class StormTest extends Stage {
     assertThat(refusals.count()).isEqualTo(200);
     assertThat(connections.count()).isEqualTo(adminsConnections);
     assertThat(lookUps.count()).isZero();
-    assertThat(lines).hasSize(2);
+    assertThat(lines).map(it -> it.split(":", 2)[0]).containsExactly("sealing", "sealed", "AUDIT");
     finish();
   }
 
