@@ -10,6 +10,7 @@ import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.World;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,11 +20,18 @@ class SplitVotesTest {
   @ValueSource(ints = {40, 80})
   void aFailoverTakesUnderFiveSecondsOnEverySeed(int syncMillis) {
     for (int seed = 1; seed <= 100; seed++) {
-      assertThat(failOver(seed, syncMillis)).as("seed " + seed).isLessThan(5 * SECOND);
+      assertThat(failOver(seed, syncMillis, 0)).as("seed " + seed).isLessThan(5 * SECOND);
     }
   }
 
-  private static long failOver(long seed, int syncMillis) {
+  @Test
+  void onABusyNetworkAVoteSplitsOnlyOnce() {
+    for (int seed = 1; seed <= 30; seed++) {
+      assertThat(failOver(seed, 1, 60)).as("seed " + seed).isLessThan(2 * SECOND);
+    }
+  }
+
+  private static long failOver(long seed, int syncMillis, int delayMillis) {
     World world = World.scripted(seed);
     SimCluster cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT);
     cluster.awaitWhole();
@@ -31,6 +39,11 @@ class SplitVotesTest {
     SimProducer producer = cluster.producer("orders");
     int log = cluster.admin().openLanes("orders").getFirst().log();
     cluster.nodes().forEach(it -> it.machine().disk().syncTime(syncMillis * MILLISECOND));
+    if (delayMillis > 0) {
+      cluster
+          .nodes()
+          .forEach(it -> world.network().impair(it.machine(), delayMillis * MILLISECOND, 0));
+    }
     world.runFor(SECOND);
 
     cluster.leaderOf(log).machine().pause();

@@ -1,5 +1,7 @@
 package dev.braid.log.raft;
 
+import dev.braid.log.LogMessage;
+import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
@@ -75,7 +77,20 @@ final class EarlyElection {
         && (context.nanos() < doubtedUntil || isLeaderSilent());
   }
 
-  void onRequestVote(ReplicaId candidate) {
+  /** A vote that has split is decided sooner if only the better candidate stands again. */
+  void onRequestVote(ReplicaId candidate, LogMessage.RequestVote request, Point ownLast) {
+    int byLog = request.last().compareTo(ownLast);
+    if (request.term() > state.term()) {
+      onCandidate(candidate);
+    } else if (request.term() == state.term()
+        && !request.preVote()
+        && state.role() == RaftRole.CANDIDATE
+        && (byLog == 0 ? candidate.node() < context.self().node() : byLog > 0)) {
+      scheduler.onTiedWithABetter();
+    }
+  }
+
+  private void onCandidate(ReplicaId candidate) {
     if (new Endpoint(candidate).equals(state.leader())) {
       giveUpOn(candidate, SECOND_CHANCE_NANOS);
     } else if (doubtsItsLeader()) {

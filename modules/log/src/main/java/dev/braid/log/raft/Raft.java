@@ -277,8 +277,8 @@ public final class Raft {
   public void receive(ReplicaId from, LogMessage.OfRaft message) {
     if (hasEnded()) {
       return;
-    } else if (message instanceof LogMessage.RequestVote request && request.term() > state.term()) {
-      earlyElection.onRequestVote(from);
+    } else if (message instanceof LogMessage.RequestVote request) {
+      earlyElection.onRequestVote(from, request, tail.last());
     }
     switch (message) {
       case LogMessage.Append append -> onAppend(from, append);

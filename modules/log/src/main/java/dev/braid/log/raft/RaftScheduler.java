@@ -31,6 +31,7 @@ final class RaftScheduler extends java.time.Clock implements RaftNodeExecutor {
   private static final long ELECTION_MILLIS = 200;
   static final int LEADER_TIMEOUT_SECONDS = 7;
   private static final int MAX_DOUBLINGS = 3;
+  private static final int NO_TERM = -1;
   private static final long LONGEST_DISKS_NANOS = 2 * Clock.SECOND;
 
   /** Longer than the heartbeat's period, so a task is due in any such time. */
@@ -46,6 +47,7 @@ final class RaftScheduler extends java.time.Clock implements RaftNodeExecutor {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private int term;
   private int failedTerms;
+  private int tiedTerm = NO_TERM;
   private long termBegan;
 
   /** How long this replica took to save the term of the last election; -1 until it has. */
@@ -129,6 +131,14 @@ final class RaftScheduler extends java.time.Clock implements RaftNodeExecutor {
         2 * (savingNanos < 0 ? context.nanos() - termBegan : savingNanos), LONGEST_DISKS_NANOS);
   }
 
+  /**
+   * Guard: two candidates that have split a vote would stand again within a quarter of the timeout,
+   * which a busy network takes to carry a request. So the worse one waits twice as long.
+   */
+  void onTiedWithABetter() {
+    tiedTerm = term;
+  }
+
   void onLeaderHeard() {
     heardUntil = context.nanos() + STALL_NANOS;
   }
@@ -206,6 +216,18 @@ final class RaftScheduler extends java.time.Clock implements RaftNodeExecutor {
     long left = dueAt + disksNanos() - context.nanos();
     if (left > 0) {
       context.loop().schedule(Math.min(left, Ticks.NANOS), () -> timeOutElection(timeout, dueAt));
+    } else if (tiedTerm == term) {
+      tiedTerm = NO_TERM;
+      int lost = term;
+      Runnable unlessDecided =
+          () -> {
+            if (term == lost) {
+              execute(timeout);
+            }
+          };
+      context
+          .loop()
+          .schedule(patience() * ELECTION_MILLIS * Clock.MILLISECOND + disksNanos(), unlessDecided);
     } else {
       execute(timeout);
     }
