@@ -19,4 +19,4 @@ groups:
   - { name: ledger, workers: 1000, cost_us: 20 }
 faults:
   - { at_s: 30, do: kill, target: zone, for_s: 20 }
-expect: { longest_write_ms: 5000, failed: 0, map_fetches: 0 }
+expect: { longest_ack_wait_ms: 5000, failed: 0, map_fetches: 0 }
