@@ -34,7 +34,7 @@ A larger heap would weaken the promise of 600 MB.
 
 ## Cost
 
-On a heap of 600 MB, one tenant's producers can keep another's large topic out until their rows expire. Lanes always have a twenty-fifth of the heap, which there is 4,000 lanes with two groups. The heap is now sized from the machine, and one of 1 GB has room for both limits.
+On a heap of 600 MB, one tenant's producers can keep another's large topic out until their rows expire. Lanes always have a twenty-fifth of the heap, which there is 4,000 lanes with two groups, a fifth of them [for hot keys](heap-leaves-no-reserve.md). The heap is now sized from the machine, and one of 1 GB has room for both limits.
 
 Defaults: half-sent requests may take 64 MiB, and no longer share 128 with unread replies. Once state passes about 80 MiB, or the heap is smaller, clients are held back sooner. Beside 8,000 lanes with two groups, a log has 43 MiB for deduplication and not 67. A worker holds fewer small messages behind a slow or failing one, for the same `bufferBytes`. Not timed.
 

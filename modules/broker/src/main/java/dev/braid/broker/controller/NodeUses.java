@@ -67,10 +67,10 @@ final class NodeUses {
         .orElse(decision);
   }
 
-  /** Lanes are spread evenly over the logs. */
+  /** Lanes are spread evenly over the logs. A command must leave the reserve for hot keys. */
   private Optional<Integer> nodeWithNoRoomFor(LaneCount added) {
     Collection<LogInfo> logs = metadata.logsOfLanes();
-    long bytesEach = LaneCount.allIn(metadata).plus(added).heapBytes() / logs.size();
+    long bytesEach = LaneCount.allIn(metadata).plus(added).withReserve().heapBytes() / logs.size();
     Map<Integer, Long> needed = new TreeMap<>();
     logs.forEach(log -> log.wanted().forEach(it -> needed.merge(it.node(), bytesEach, Long::sum)));
     return needed.keySet().stream()

@@ -45,7 +45,7 @@ final class LaneRoom {
   Optional<String> objectionToCommand(Lane parent, int children, Tenant tenant) {
     LaneCount added = LaneCount.of(children, parent.cursors().size());
     if (!LaneCount.LOG_CAPACITY.minus(here(_ -> true)).minus(underWay).fits(added)
-        || !fitsInHeap(added)) {
+        || !fitsInHeap(here(_ -> true).plus(added).withReserve())) {
       return Optional.of("log " + context.log() + " has no room for more lanes");
     }
     LaneCount unheard = here(lane -> !context.metadata().lineage().hasLane(lane.id()));
@@ -63,7 +63,7 @@ final class LaneRoom {
     if (version != metadata.version()) {
       version = metadata.version();
       leftForHeat =
-          fitsInHeap(LaneCount.NONE)
+          fitsInHeap(here(_ -> true))
               ? LaneCount.capacityOf(metadata).withReserve().minus(LaneCount.allIn(metadata))
               : LaneCount.NONE;
     }
@@ -92,9 +92,9 @@ final class LaneRoom {
   }
 
   /** If this node's other logs hold as much as this one. */
-  private boolean fitsInHeap(LaneCount added) {
+  private boolean fitsInHeap(LaneCount ofThisLog) {
     int logs = context.tuning().replicasPerNode();
-    return logs * here(_ -> true).plus(added).heapBytes()
+    return logs * ofThisLog.heapBytes()
         <= context.node().settings().heap().laneBytes(logs * context.lanes().deduplicationBytes());
   }
 

@@ -121,6 +121,34 @@ class GrowthTest {
     assertThat(createTopic(cluster, 1_000)).isEqualTo(new Result.Done());
   }
 
+  @Test
+  void aHotKeySplitsAfterNewTopicsHaveTakenAllThatTheyMayOfTheHeaps() {
+    Shop shop = new Shop(3, 1);
+    for (SimNode node : shop.cluster.nodes()) {
+      node.setHeap(new HeapBudget(48 << 20));
+      node.machine().kill();
+      node.start();
+    }
+    shop.cluster.awaitWhole();
+    shop.ledger(16, MILLISECOND);
+    for (int lanes = 512, topic = 0; lanes > 0; topic++) {
+      var create = new Operation.CreateTopic("other" + topic, lanes, TopicSettings.DEFAULT);
+      lanes /= shop.admin.call(create) instanceof Result.Done ? 1 : 2;
+    }
+    shop.everyone().at(100);
+    shop.run(3);
+
+    for (String merchant : List.of("first", "second")) {
+      shop.merchant(merchant).at(2_000);
+      shop.run(3);
+      long start = Position.keyStart(Position.of(merchant, ""));
+      assertThat(shop.openLanes())
+          .as("lanes of %s alone", merchant)
+          .anyMatch(
+              it -> it.range().isWithinOneKey() && Position.keyStart(it.range().start()) == start);
+    }
+  }
+
   private static Result createTopic(SimCluster cluster, int lanes) {
     return cluster.admin().call(new Operation.CreateTopic("more", lanes, TopicSettings.DEFAULT));
   }
