@@ -133,8 +133,8 @@ public final class Controller implements StateMachine {
 
   /** Only while it leads. */
   public void perform(
-      Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> done) {
-    leader.perform(operation, ticket, tenant, done);
+      Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> committed, Consumer<Result> done) {
+    leader.perform(operation, ticket, tenant, committed, done);
   }
 
   /** Only while it leads. */

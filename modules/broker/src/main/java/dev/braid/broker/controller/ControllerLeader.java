@@ -53,6 +53,7 @@ final class ControllerLeader {
       Optional<Ticket> ticket,
       Tenant tenant,
       OptionalLong start,
+      Consumer<Result> committed,
       Consumer<Result> done) {}
 
   private final NodeContext node;
@@ -210,7 +211,8 @@ final class ControllerLeader {
     return PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
   }
 
-  void perform(Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> done) {
+  /** What is {@code committed} takes effect, even if its answer is that some log is unavailable. */
+  void perform(Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> committed, Consumer<Result> done) {
     if (metadata.clusterId() == 0) {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the cluster is being founded"));
     } else if (operation instanceof Operation.Command && ticket.isEmpty()) {
@@ -223,7 +225,7 @@ final class ControllerLeader {
           operation,
           done,
           start -> {
-            requests.add(new Asked(operation, used, tenant, start, done));
+            requests.add(new Asked(operation, used, tenant, start, committed, done));
             propose();
           });
     }
@@ -389,6 +391,7 @@ final class ControllerLeader {
     if (deposed) {
       asked.done.accept(interrupted());
     } else {
+      asked.committed.accept(result);
       held.answer(asked.operation, result, asked.done);
     }
   }
