@@ -1085,7 +1085,7 @@ No limit, load or seed changed. Three cases of `SealedBacklogTest` lost their ma
 ## An owner of several topics
 
 `LargerTopicTest.aLargeTopicIsWritableBesideAnOwnerOfSeveral` showed [no-quota-by-principal](bugs/no-quota-by-principal.md) in a cluster with no principals, where no fix could tell whose the topics were.
-One principal now creates and writes its five topics, and has no quota. The sizes, the load and the assertion are the same. Five topics with no owner still fill the disks, which no test now shows.
+One principal now creates and writes its five topics, and has no quota. The sizes, the load and the assertion are the same. Five topics with no owner still fill the disks, which the earlier test shows as `aLargeTopicIsWritableBesideSeveralWithNoOwner`.
 
 `PortTest` expects every metric of the alerts from a node without rules. It now leaves out `braid_quota_used` and `braid_quota_limit`, which `PrincipalQuotaIT` expects.
 ## Passing, and an early release after a merge

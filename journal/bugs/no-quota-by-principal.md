@@ -27,7 +27,7 @@ Idle groups behind a seal cost each commit the cube of their number: the leader 
 
 API: a principal that does not administer `*` is refused as `INVALID` a ninth sooner. On three nodes it can still create 20,000 lanes.
 
-When one of an owner's topics has nearly filled the disks, its others stop growing too. Topics with no owner, as in a cluster without credentials, still have a share each.
+When one of an owner's topics has nearly filled the disks, its others stop growing too. Topics with no owner, as in a cluster without credentials, still have a share each, which is [an open bug](topics-with-no-owner.md).
 Each idle group still costs a visit to each of its lanes in each tick, and deduplication state is still shared by topic. Only a quota on groups or lanes bounds those for a principal.
 
 ## Test

@@ -133,7 +133,11 @@ public final class Controller implements StateMachine {
 
   /** Only while it leads. */
   public void perform(
-      Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> committed, Consumer<Result> done) {
+      Operation operation,
+      Optional<Ticket> ticket,
+      Tenant tenant,
+      Consumer<Result> committed,
+      Consumer<Result> done) {
     leader.perform(operation, ticket, tenant, committed, done);
   }
 

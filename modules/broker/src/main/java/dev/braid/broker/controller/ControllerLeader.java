@@ -212,7 +212,12 @@ final class ControllerLeader {
   }
 
   /** What is {@code committed} takes effect, even if its answer is that some log is unavailable. */
-  void perform(Operation operation, Optional<Ticket> ticket, Tenant tenant, Consumer<Result> committed, Consumer<Result> done) {
+  void perform(
+      Operation operation,
+      Optional<Ticket> ticket,
+      Tenant tenant,
+      Consumer<Result> committed,
+      Consumer<Result> done) {
     if (metadata.clusterId() == 0) {
       done.accept(Result.Failed.of(Problem.Code.UNAVAILABLE, "the cluster is being founded"));
     } else if (operation instanceof Operation.Command && ticket.isEmpty()) {

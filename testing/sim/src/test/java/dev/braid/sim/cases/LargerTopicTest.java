@@ -5,6 +5,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
@@ -74,11 +75,24 @@ class LargerTopicTest {
         "allow shop produce payments");
     cluster.admin().machine().certify("team");
     producers = topic -> cluster.producerOf(topic.equals("payments") ? "shop" : "team", topic);
+    fillFiveTopics();
+    assertPaymentsAreSaved();
+  }
+
+  @KnownBug("topics-with-no-owner")
+  @Test
+  void aLargeTopicIsWritableBesideSeveralWithNoOwner() {
+    createTopics();
+    write("payments", 600);
+    fillFiveTopics();
+    assertPaymentsAreSaved();
+  }
+
+  private void fillFiveTopics() {
     for (int topic = 0; topic < 5; topic++) {
       cluster.admin().createTopic("clicks" + topic, 1, TopicSettings.DEFAULT.withSplitting(false));
       write("clicks" + topic, 400);
     }
-    assertPaymentsAreSaved();
   }
 
   private void createTopics() {

@@ -1,0 +1,23 @@
+# topics-with-no-owner
+
+- Status: open
+- Class: Delays
+- Found by: an independent review
+
+## How it showed
+
+In the simulator, five topics each wrote all that they could to nearly full disks. A payments topic beside them could then not store its messages.
+
+## Cause
+
+Each topic may take [most of the free space that is left](one-topic-fills-the-disks.md). [One owner's topics share that](no-quota-by-principal.md), but topics with no owner have a share each.
+A topic has no owner if an earlier release created it, or an administrator of `*` with no quota, or anyone in a cluster without credentials.
+
+## Why it is open
+
+No fix was built. To count all such topics as one owner's would stop the payments topic along with the others.
+A [quota of stored bytes](../../docs/security.md#quotas) on those who produce to them bounds them, and so does a limit on each topic's size.
+
+## Test
+
+`LargerTopicTest.aLargeTopicIsWritableBesideSeveralWithNoOwner`, marked.
