@@ -1077,7 +1077,7 @@ The benchmark's `corrupt` avoided zeros, as space that is set aside. It now avoi
 
 ## A simulated CPU reads clients after peers
 
-`Machine.limitCpu` had one queue for all events. It now reads clients' frames for half a millisecond in each turn, as a real node does. That changes the machines of `SealedBacklogTest`, `SlowLeaderTest`, `SplitNewsTest` and the scorecard's loads that are short of CPU.
+`Machine.limitCpu` had one queue for all events. It now reads 32 of its clients' events in each turn, which is about what a real node reads in half a millisecond. A first version took that time literally, and starved the clients of the scorecard's slowest machines. That changes the machines of `SealedBacklogTest`, `SlowLeaderTest`, `SplitNewsTest` and the scorecard's loads that are short of CPU.
 No limit, load or seed changed. Three cases of `SealedBacklogTest` lost their marks, and must now pass ([the bug](bugs/overload-deposes-a-leader.md)). Nobody else has checked this yet.
 
 `MachineNumberTest` now gives the address that a node sees, where it gave the node's own. It asks for the same choices, and for two more.

@@ -17,7 +17,7 @@ A real node serves its timers and peers between batches of clients' frames, and 
 
 ## Fix
 
-**The simulator was wrong, and the product has not changed.** A simulated machine of limited CPU now reads clients for half a millisecond in each turn, after its peers and timers, as `NettyLoop` does.
+**The simulator was wrong, and the product has not changed.** A simulated machine of limited CPU now reads clients for only a part of each turn, after its peers and timers, as `NettyLoop` does.
 
 A fix to the product had been built, and not kept. After an answer that took 100 ms or more, a window was no wider than twice the most that it had had in flight, as in RFC 7661.
 That ended the simulated elections. But in `flash-sale` on 18 cores, other keys' worst second went from 0.7, 3.0 and 0.8 s to 0.9, 11.5 and 6.0 s.

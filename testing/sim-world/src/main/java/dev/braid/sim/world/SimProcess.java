@@ -17,8 +17,8 @@ final class SimProcess implements Loop, Network {
   private static final long WAKE_UP_NANOS = 20_000;
   private static final int DRIFT_PPM = 200;
 
-  /** As in a real node's loop. */
-  private static final long CLIENTS_TURN_NANOS = 500_000;
+  /** About what a real node reads in the half millisecond that clients have of each turn. */
+ private static final int CLIENT_EVENTS_PER_TURN = 32;
 
   private record ClientFrame(int events, Runnable read) {}
 
@@ -125,14 +125,14 @@ final class SimProcess implements Loop, Network {
 
   private void readClients() {
     isReadingClients = alive && !unread.isEmpty();
-    long until = Math.max(busyUntil, world.now()) + CLIENTS_TURN_NANOS;
-    while (!unread.isEmpty() && busyUntil < until) {
+    for (int events = 0; !unread.isEmpty() && events < CLIENT_EVENTS_PER_TURN; ) {
       ClientFrame frame = unread.remove();
-      spend(frame.events - 1);
+      events += frame.events;
+ spend(frame.events - 1);
       deliver(frame.read);
     }
     if (isReadingClients) {
-      world.after(busyUntil - world.now(), this::readClients);
+      world.after(Math.max(0, busyUntil - world.now()), this::readClients);
     }
   }
 
