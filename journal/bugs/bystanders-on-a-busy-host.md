@@ -16,9 +16,12 @@ Each ran once, unchanged, on 6153070b, and `DearRequestsIT` once more on two cor
 
 The session before, the same case of `DearRequestsIT` waited 9.5 s, and the group with a worker gave 756 ms.
 
+On 3 cores of a machine with a load of about 70, `IdleGroupIT` has since run once more. The p99 was 8 to 10 ms with no group, beside a forgotten one, and beside a new one with no worker.
+**With a worker it was 121 ms,** so that case is not the host's doing. It has not been traced.
+
 ## Cause
 
-Not established. The host is the likeliest, since `IdleGroupIT` missed its bound with no group at all. But the same two cases were the worst both times.
+Not established. The host explains the two cases with no worker.
 
 - A long list is refused before it is decoded, and its connection is closed. The attacker dials again, and the handshakes and decryption are charged to no principal. In the run that passed, those took about a sixth of the two cores, and the attacker's own threads a fifth.
 - In simulation, a new group with a worker behind 200 sales added about 160 ms of real CPU to the three nodes' first second, and 35 to each later one. No event took over 16 ms. That does not explain 336 ms.

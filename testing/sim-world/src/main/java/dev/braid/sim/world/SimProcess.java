@@ -18,7 +18,7 @@ final class SimProcess implements Loop, Network {
   private static final int DRIFT_PPM = 200;
 
   /** About what a real node reads in the half millisecond that clients have of each turn. */
- private static final int CLIENT_EVENTS_PER_TURN = 32;
+  private static final int CLIENT_EVENTS_PER_TURN = 32;
 
   private record ClientFrame(int events, Runnable read) {}
 
@@ -128,7 +128,7 @@ final class SimProcess implements Loop, Network {
     for (int events = 0; !unread.isEmpty() && events < CLIENT_EVENTS_PER_TURN; ) {
       ClientFrame frame = unread.remove();
       events += frame.events;
- spend(frame.events - 1);
+      spend(frame.events - 1);
       deliver(frame.read);
     }
     if (isReadingClients) {
