@@ -31,7 +31,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The loop works its own sockets](loop-sockets.md)
 - [One loop with helpers, or several loops](several-loops.md)
 - [Cheaper syncs: filler ahead of small entries](cheaper-syncs.md)
-- [A restart that counts as a pause](resuming.md): a design and its model
+- [A restart that counts as a pause](resuming.md): built and modelled, and why it is not in the product
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it

@@ -1,59 +1,92 @@
 # A restart that counts as a pause
 
-**This is a design and a model. It is not built.**
+**This is built, and is not in the product:** it has [one loss](#why-it-is-not-in-the-product) that waiting does not. [memo.patch](trials/memo.patch) holds its code, tests, documents and models.
+The `resume.pml` that is in the tree models an earlier design, which needs no witness.
 
 ## The problem
-A restarted replica cannot tell that its disk is an old copy, so it waits for both of its peers. Beside a dead node it waits for an operator ([restart-beside-an-outage](bugs/restart-beside-an-outage.md)).
-A paused process goes on safely, because its memory shows that its disk is current. The idea is to keep that memory in a **memo**: a small file on a file system in memory, which outlives the process and is in no disk snapshot.
+A restarted replica A cannot tell that its disk is an old copy, so it waits for both of its peers. While C is down it waits for an operator ([restart-beside-an-outage](bugs/restart-beside-an-outage.md)).
+A paused process goes on safely, because its memory shows that its disk is current. So that memory is kept in a **memo**: a small file in `/dev/shm`, which outlives the process and is in no disk snapshot.
+
+The condition was that it lose no message that waiting keeps. Two faults make that hard. A volume may move to another machine and be vouched for, while its memo stays behind. And a snapshot of a stopped virtual machine copies the memo too.
 
 ## The rules
-[resume.pml](../testing/models/resume.pml) holds with these rules. Without any one of them, Spin loses a committed entry.
+Without any one of these, Spin loses a committed entry (the patch's `resume.pml`; the last is in its `pledge.pml`).
 
 | rule | the loss without it |
 | --- | --- |
-| A replica writes its disk, then its memo, and only then sends | It acknowledges, crashes, and resumes on a snapshot from before the entry |
+| A writes its disk, then its memo, and only then sends | It acknowledges, crashes, and resumes on a snapshot from before the entry |
 | It keeps no memo until it has caught up with its floor | It joins on an old disk, restarts, and resumes with no floor |
-| The memo has its peers' epochs too | A witness resumes on a snapshot, and follows a leader that it had fenced |
-| The memo is never copied with the disk | Two machines resume as one replica |
-| **A volume that has moved may be vouched for only once its former machine has lost its memo** | See below |
+| It has a memo only while its disk names one peer, B, as its **partner**, and it resumes only with that one | One copy goes on with B, and another with C |
+| To resume, it takes a new epoch, which B records first | A memo that returns is used again |
+| The partner is one *process* of B's | One copy of A resumes with B, and another with a copy of B |
+| A vouch for that disk needs the partner too | The moved volume goes on with C, and the old machine with B |
+| A vouch that waits for the partner lapses when that ends | The partner has cleared the old machine meanwhile, and the vouch is no longer true |
+| Until that process has ended, A counts no other process of B's as a witness | A rejoins with B's replacement and C. Its snapshot resumes with the old B |
+| Nor does A testify to one | B's replacement joins on that testimony, with the same result |
+| B keeps its bond against A while the controller has a rival of the epoch that B recorded | One copy joins on B's pledge, and another with B as its partner |
 
-A replica resumes if its disk has the memo's own epoch, no mark of loss, and at least the memo's term, last entry and peers' epochs. It resumes as a follower that has voted in its term. Any other start voids the memo.
+The memo has the file `epochs` as it must be on the disk, the term, and the last synced entry. It is used only while the voters are the same three, so a withheld promotion never resumes.
+Spin found no harm without that check, within one change of voters. A resumed replica also takes B's last entry as its floor, which the model does without.
 
-## A vouch beside a memo
-1. A's volume moves to a second machine, and an operator truthfully vouches for it. It commits an entry with B, while C is cut off.
-2. The first machine gets a snapshot from the moment of the move. That matches its memo, so it resumes.
-3. It elects C, which lacks the entry.
+**A process has ended** if B's next one holds a lock that it held: the data folder's in the same boot, or one in `/dev/shm`, which outlasts a wiped disk. It has also ended if it said so on its disk as it stopped,
+if an operator passes `--stopped`, or if a later process of B's has joined. A power cut leaves no proof, which is the price: if B loses its power while A is down, the log needs a vouch even once all three are back.
 
-Today's rule keeps that entry, since the first machine would wait for B. **The obvious repair fails:** if a vouch takes a new epoch, only B records it, and Spin finds the same steps.
-No rule of A's or C's can help. To those two, this run is the same as one in which B died and A restarted, and that is the case which must go on.
+A copy of a *running* machine, memory and all, goes unnoticed, as it did before.
 
-So the vouch must give way. A folder would record the machine and the boot of its last memo.
-A vouch on that same machine is as today, which covers a power cut. On another machine it is refused, until the operator says that the former one has rebooted or is gone. `trust-disk` is a standing vouch, so such a node keeps no memo, and is refused in the same way.
+## Why it is not in the product
+A second reader, a model, showed this on real processes. C is cut off, and A is stopped. Beside C, A is replaced by an empty disk, and B by an exact copy, while the original B runs on. The old A then starts beside the old B, and resumes.
+That lost 120 acknowledged messages, and waiting kept them all.
 
-| other ways | why not |
+It takes two changed disks, which is beyond the promise, and the model leaves it out. But no memo can close it: a copy of B from before the naming knows nothing of it, and nor do C and the empty disk.
+So a memo can land only if the condition is eased to "loses nothing within promise 1, and with no snapshot of a running machine's memory".
+
+One gap in the patch is known. A node that leads nothing keeps no memo at an orderly stop, until the controller has listed C as down.
+
+## What it gains
+Real processes, all on three cores of a busy machine, with one producer sending 100 messages at a time. The time is from the restarted node's listening until every key had been saved again.
+
+| cluster | after SIGTERM | after SIGKILL |
+| --- | --- | --- |
+| three nodes, one dead | 1.2, 1.4 and 1.4 s | 1.3, 1.5 and 1.8 s |
+| nine nodes, a zone dead; one of the controller's restarts | 2.8 s | 3.5 s |
+
+In the simulator the second case takes under 2 s.
+
+## When to name a partner
+The price is paid only by disks that name one. These are the first 250 seeds.
+
+| a partner is named | seeds that need an operator | of those, for the price |
+| --- | --- | --- |
+| never | 35 | 0 |
+| as soon as C refuses a connection, or is listed as down | 39 | 14 |
+| after 3 s | not run | A fault test with an outage of 10 s needed a vouch |
+| **at an orderly stop, or after 15 s** | 35 at most | 4 |
+
+So the seeds gain nothing: their faults come within seconds of each other. The gain is beside a node that stays dead, where a power cut would need a vouch anyway.
+The 15 s was chosen to be longer than that test's outage. A replica also drops a partner that stops answering.
+
+## Other designs
+
+| design | why not |
 | --- | --- |
-| A memo expires, and a vouch for a moved volume waits that long | A suspended machine's clock stops, so safety would rest on time |
-| The memo names the volume's mount | A restarted container has a new mount, and a folder can be moved by copying with none |
+| Resume at once, with no witness, or with either peer | It would also cover a node that was down when C died. But to A and C, a moved volume that was vouched for beside B looks just like B's death, which is the case that must go on. No rule of theirs can help |
+| Any process of B's will do, and no hold (built first) | It has no price, and both survivors may restart together. It was known to lose messages when a memo returns beside a replaced B. Spin then showed that a moved volume and a copy of B are enough |
+| A memo is void once the clock has stepped | It only narrows the case: a live clone loses no time |
+| A memo expires, and other starts wait that long | A suspended machine's clock stops |
+| A second process marks the disk and arms the memo when the node dies | A power cut would then leave no partner named, so there need be no 15 s. But a container's end kills it too. It was not built |
+| A mapped file | A kill between two stores would tear it, and a full file system would raise SIGBUS. One `pwrite` for each commit is whole, and is made only during an outage |
 
-Those two were argued, and not modelled.
-
-A second reader tried to break the argument. It holds if A must resume beside *either* peer's death, even one that came after A stopped: the memo's quorum and the vouch's then share only A.
-It does not hold if A may resume only beside an outage that it had seen. A would write its one live peer on its disk, and then in its memo, and erase them in the opposite order. A memo would resume only with that peer, and a vouch for that disk would need the same peer, whose record of epochs admits one of the two.
-With no peer named, the memo waits for both and the vouch is as today. This needs no operator's word about a machine. But two nodes that fail together still need a vouch, and that is refused if the named peer has died since. It is not modelled.
-
-## What else the builder must keep
-- **A snapshot of a whole VM, with its memory, copies the memo.** If the node was stopped at the time, today's rule survives that snapshot's return, and this design does not. It is the fourth row above.
-  The memo must be voided by something that such a return changes, such as the VM's generation ID. Until that is shown to work, the design must not land.
-- **Changes of voters** are entries, so the memo's last entry covers them. `membership.pml` now lets any leader step down at any time, as a resumed one does, and holds.
-  That step takes back a withheld promotion, without which the log can stop (`BROKEN_PROMOTION_IS_KEPT`). So the memo must name such a promotion. No one model has both a memo and a change of voters.
-- **Bonds** belong in the memo, like epochs. `pledge.pml` has true vouches, which rejoin as a resumed replica would, but it has no memo.
-- The node's metadata, incarnation and fences are not modelled.
+No part of the pledges became needless. They cover a power cut, a lost disk, and two restarts together, where a memo does not.
 
 ## The search
-CI searches two starts and one candidacy: 1.3 million states. Under hash compaction, it also held with three starts (19 million), and with two candidacies (28 million).
+CI searches two starts and one candidacy, with A's partner fixed: 2.9 million states. With one change of partner, by A or B, it also held (42 million, by bit state). `-DDEEP` adds B's own restarts and snapshots, and was not searched to its end.
 
-- The first model had the memo's write, and each testimony, as steps of their own. It outgrew 4 GB. Now a memo is written by the step that sends, and a round of testimonies is one step; `rejoin.pml` covers their interleaving.
-- Three starts gave four counter-examples. One drew an epoch's random bits twice, and was the model's fault.
-  In the other three, B came back on a snapshot while one of A's two machines was still in its restart check without a committed entry. Two of those had no resumption at all.
-  That is two replicas on old disks at once, which is beyond the promise, so the model leaves it out.
-- A memo that survives a restart check did no harm within two starts, since the new epoch fences it.
+`pledge.pml` has a cloned memo beside one pledge and a change of voters: 8.0 million.
+The node's metadata and fences are not modelled. Epochs fence all that incarnations do, and a fenced node erases its memos.
+
+**Wrong guesses.**
+- That a returned memo could not be made safe at all. It can, if everything else gives way.
+- That the model was sound once it held. A mutant went uncaught, because a term has one entry and B's copy always had it. The copy may now be older.
+- That a vouch stays true while it waits, and that one for B proves the end of B's earlier processes, even on an empty disk. A second reader, a model, found both. The Spin model had checked a vouch's truth as it was used.
+  That reader also saw that a memo's file could be copied and put back, so it now names its own inode.
+- That a disk is current if it lacks no commit. It must also have every epoch that its twin has witnessed, or a vouch for it is false.

@@ -1118,3 +1118,6 @@ That mark now ends before the nodes start, as in the other timetables. The fault
 ## The audit line of a split
 
 `StormTest` allowed a split two lines in the nodes' logs, however many producers it redirects. An operator's split now has an audit line too, so the test names those three lines.
+## One vouch for several nodes
+
+`runbook.sh vouch` kills both survivors, where it killed one, and vouches for both in one command. It also requires that health prints that command. Its other assertions are the same.

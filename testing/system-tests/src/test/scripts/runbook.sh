@@ -12,7 +12,7 @@
 #   restore      go back to such a backup
 #   disk         replace a disk, and then a machine; the old machine returns
 #   lose         lose one node of four for good
-#   vouch        lose one node of three for good, restart another, and vouch for it
+#   vouch        lose one node of three for good, restart the others, and vouch for them
 #   credentials  add and revoke a token, and renew each node's certificate
 #   seek         replay a group, and skip to the end
 #   mistakes     start nodes wrongly: a bad setting, a folder that is taken, an ID that is taken
@@ -176,10 +176,11 @@ do_lose() {
 do_vouch() {
   install_cluster 3
   stop 3 KILL && rm -r "$work/3"
-  stop 2 KILL && boot 2
+  stop 1 KILL && stop 2 KILL && boot_all 1 2
   comes_to_say 1 "node 2's replica of log . is waiting" cluster health
+  comes_to_say 1 'braid node vouch 1 2 --reason' cluster health
   says 1 'log . has no leader' cluster health
-  says 0 'Vouched for node 2' node vouch 2 --reason 'never restored'
+  says 0 'Vouched for nodes 1, 2' node vouch 1 2 --reason 'never restored'
   logs 2 'AUDIT.*never restored'
   comes_to_say 1 'cluster is degraded' cluster health
   boot 3 && well --node 3

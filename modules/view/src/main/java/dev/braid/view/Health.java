@@ -218,13 +218,7 @@ public record Health(
     } else if (fewest < FULL_REPLICAS) {
       notes.add("With fewer than three machines, it stops when one does.");
     }
-    if (now.reports.stream()
-        .flatMap(it -> it.replicas().stream())
-        .anyMatch(it -> it.role() == Role.WAITING)) {
-      notes.add(
-          "A restarted replica waits for both of the others, in case its disk is an old copy.");
-      notes.add("Bring them back. If one is gone for good, see 'braid node vouch --help'.");
-    }
+    notes.addAll(VouchAdvice.of(now));
     now.view.groups().stream()
         .filter(GroupInfo::isOvertaken)
         .forEach(

@@ -85,6 +85,45 @@ class ViewsTest {
     assertThat(waiting.text()).contains("node 1's replica of log 1 is waiting", "node vouch");
   }
 
+  @Test
+  void healthPrintsOneVouchForAllThatWaitAndHaveLostNothing() {
+    assertThat(healthOf(waiting(1, "restarted"), waiting(2, "restarted")))
+        .contains("braid node vouch 1 2 --reason");
+    assertThat(healthOf(waiting(1, "restarted"), waiting(2, "lost data")))
+        .contains("braid node vouch 1 --reason");
+  }
+
+  @Test
+  void butNoneWhileANodeIsIgnoredAsNewer() {
+    NodeReport old = waiting(1, "restarted", NodeReport.Notice.ofNewerDisk(1, 2));
+
+    assertThat(healthOf(old, waiting(2, "restarted")))
+        .contains("node 1 ignores node 2")
+        .doesNotContain("braid node vouch");
+  }
+
+  private static String healthOf(NodeReport... reports) {
+    return Health.of(new Snapshot(view(3), List.of(reports))).text();
+  }
+
+  private static NodeReport waiting(int node, String detail, NodeReport.Notice... notices) {
+    OfReplica replica = new OfReplica(1, Role.WAITING, 1, 0, 9, 9, 0, List.of(), detail);
+    return new NodeReport(
+        node,
+        0,
+        1,
+        1L << 40,
+        0,
+        0,
+        List.of(replica),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(notices),
+        report(node, Role.WAITING, 1).version());
+  }
+
   /** Until it has the directory, a node on an empty disk reports no replica at all. */
   @Test
   void aReplicaIsInSyncOnlyOnItsOwnWord() {

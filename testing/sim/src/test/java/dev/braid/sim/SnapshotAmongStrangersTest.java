@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.NodeReport.Notice;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.check.Sent;
@@ -70,6 +71,18 @@ class SnapshotAmongStrangersTest {
     cluster.world().runFor(30 * SECOND);
 
     assertThat(third.broker().view().topics()).isNotEmpty();
+  }
+
+  /** Health then prints no vouch. */
+  @Test
+  void itReportsAtOnceThatItIgnoresThem() {
+    moveToAddedNodes();
+
+    restartAllWithTheThirdOnItsSnapshot();
+    peers.forEach(node -> node.machine().kill());
+    cluster.world().runFor(SECOND);
+
+    assertThat(third.broker().report().notices()).anyMatch(Notice::tellsOfANewerDisk);
   }
 
   @Test

@@ -51,6 +51,7 @@ class CommandLineIT {
     assertThat(braid.text("node drain 1 --wait 90s")).contains("is drained");
     braid.text("node drain 1 --cancel");
     braid.text("node vouch 2 --reason testing");
+    assertThat(braid.text("node vouch 1 3 --reason testing")).contains("nodes 1, 3");
 
     braid.text("cluster down");
     braid.text("cluster up");

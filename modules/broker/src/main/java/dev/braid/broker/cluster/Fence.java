@@ -62,6 +62,9 @@ public final class Fence {
   /** How each of the controller's voters last introduced itself, by node. */
   private final Map<Integer, PeerMessage.Introduce> votersMet = new TreeMap<>();
 
+  /** The last node that was a stranger when it introduced itself; or null. */
+  private PeerMessage.Introduce stranger;
+
   Fence(ClusterMetadata metadata, List<Address> seeds) {
     this.seeds = seeds;
     this.metadata = metadata;
@@ -144,6 +147,9 @@ public final class Fence {
       onSeedIn(sender.clusterId());
     }
     if (sender.clusterId() == clusterId()) {
+      if (isStranger(sender) || (stranger != null && stranger.node().id() == sender.node().id())) {
+        stranger = sender;
+      }
       votersMet.put(sender.node().id(), sender);
       votersMet.keySet().retainAll(controllersVoters());
     } else if (clusterId() == 0) {
@@ -207,6 +213,7 @@ public final class Fence {
   public void setControllerAnswers(boolean answers) {
     controllerAnswers = answers;
     withholds &= !answers;
+    stranger = answers ? null : stranger;
   }
 
   public boolean controllerAnswers() {
@@ -230,6 +237,13 @@ public final class Fence {
     return sender.clusterId() == clusterId()
         && (metadata.lacks(sender.point()) || isAheadWithoutTerms(sender.point()))
         && (admitted == 0 ? !isFounder(node) : !known || isDrained(node));
+  }
+
+  /** A node that is ignored as newer, while no controller can say which of the two is right. */
+  public Optional<Integer> unjudgedStranger() {
+    return Optional.ofNullable(stranger)
+        .filter(it -> !controllerAnswers && isStranger(it))
+        .map(it -> it.node().id());
   }
 
   /** An earlier release saved it, so nothing shows that it is of this history. */

@@ -25,7 +25,17 @@ public record NodeReport(
     List<Notice> notices,
     NodeVersion version) {
   /** Something for an operator to know. A problem keeps the cluster from being healthy. */
-  public record Notice(boolean isProblem, String text) {}
+  public record Notice(boolean isProblem, String text) {
+    private static final String NEWER = ", whose disk is newer than its own";
+
+    public static Notice ofNewerDisk(int node, int ignored) {
+      return new Notice(true, "node " + node + " ignores node " + ignored + NEWER);
+    }
+
+    public boolean tellsOfANewerDisk() {
+      return text.endsWith(NEWER);
+    }
+  }
 
   /** A wall clock that is further than this from the median of the nodes' is reported. */
   public static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
