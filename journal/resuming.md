@@ -1,6 +1,6 @@
 # A restart that counts as a pause
 
-**This is built, and is not in the product:** it has [one loss](#why-it-is-not-in-the-product) that waiting does not. [memo.patch](trials/memo.patch) holds its code, tests, documents and models.
+**This is built, and is not in the product:** it [loses messages](#why-it-is-not-in-the-product) that waiting keeps. [memo.patch](trials/memo/memo.patch) holds its code, tests, documents and models.
 The `resume.pml` that is in the tree models an earlier design, which needs no witness.
 
 ## The problem
@@ -34,13 +34,41 @@ if an operator passes `--stopped`, or if a later process of B's has joined. A po
 A copy of a *running* machine, memory and all, goes unnoticed, as it did before.
 
 ## Why it is not in the product
-A second reader, a model, showed this on real processes. C is cut off, and A is stopped. Beside C, A is replaced by an empty disk, and B by an exact copy, while the original B runs on. The old A then starts beside the old B, and resumes.
-That lost 120 acknowledged messages, and waiting kept them all.
+A second reader, a model, attacked it on real processes with [attacks.py](trials/memo/attacks.py).
 
-It takes two changed disks, which is beyond the promise, and the model leaves it out. But no memo can close it: a copy of B from before the naming knows nothing of it, and nor do C and the empty disk.
-So a memo can land only if the condition is eased to "loses nothing within promise 1, and with no snapshot of a running machine's memory".
+| case | what happens | in the patch |
+| --- | --- | --- |
+| `twocopies` | C is cut off, and A is stopped. Beside C, A is replaced by an empty disk, and B by an exact copy, while the original B runs on. The old A starts beside the old B, and resumes. 120 acknowledged messages were lost, and waiting kept them all | **open** |
+| `putback` | A's folder and its memos are copied while it runs, and put back after it has worked with C. 120 were lost | A memo names its own inode, and goes when C is heard |
+| `emptyvouch` | A vouch for B's empty replacement passed for proof that B had ended. 120 were lost | No vouch proves that |
+| `stale cut` | A vouch for the moved volume waited, B cleared the old machine, and the vouch then counted. It led without 120 | Such a vouch lapses |
 
-One gap in the patch is known. A node that leads nothing keeps no memo at an orderly stop, until the controller has listed C as down.
+The last three have tests in the patch, and gave no second quorum in one run each after their fixes. One more rule was proposed, and not built: B should tell a superseded disk so, and not that its partner has ended.
+
+**No witness can meet the condition.** A and B must go on without C, so they act on what the two of them know. Meanwhile C may have reopened the log with an empty disk for A and a copy of B.
+If that copy is from before the naming, none of those three knows of it, so no rule of theirs can hold them back. Nothing reaches A or B either.
+By the same argument, a *paused* A loses those messages today. Waiting keeps them only because a restart asks more than a pause does.
+
+So the choice is between three things.
+
+| | a restart beside a dead node | what can lose messages |
+| --- | --- | --- |
+| waiting, the default | needs a vouch, unless a pledge stands | two changed disks, in some orders; a copy of a running machine |
+| the memo | needs nothing after an orderly stop, or a crash 15 s into the outage | those, and two changed disks in more orders. It also brings the stops below |
+| `trust-disk` | needs nothing, even after a power cut | one restored disk |
+
+## The stops that it brings
+Waiting heals the first four by itself. With the memo each needs a vouch.
+
+| case | steps |
+| --- | --- |
+| in the patch's `ResumeTest` | C is out for 15 s, A and B lose power, and all three return |
+| `twoout2` | C is cut off, and A is stopped. C returns, and serves with B. B loses power, and both start |
+| `staggered wipe` | The nodes are stopped in turn and rebooted, and the last comes back empty |
+| `restore 2 3` | A backup of nodes that were stopped in turn is restored without the last. A declared restore should clear partners |
+
+It also fails to help in two cases that it should. A node that leads nothing keeps no memo at an orderly stop until the controller has listed C as down (`inturn`).
+And the 15 s begin again for a node that has resumed, once its partner restarts.
 
 ## What it gains
 Real processes, all on three cores of a busy machine, with one producer sending 100 messages at a time. The time is from the restarted node's listening until every key had been saved again.
@@ -48,9 +76,10 @@ Real processes, all on three cores of a busy machine, with one producer sending 
 | cluster | after SIGTERM | after SIGKILL |
 | --- | --- | --- |
 | three nodes, one dead | 1.2, 1.4 and 1.4 s | 1.3, 1.5 and 1.8 s |
+| the same with `trust-disk`, and no memo | 0.7, 1.0 and 1.5 s | 0.9, 1.1 and 1.6 s |
 | nine nodes, a zone dead; one of the controller's restarts | 2.8 s | 3.5 s |
 
-In the simulator the second case takes under 2 s.
+In the simulator nine nodes take under 2 s.
 
 ## When to name a partner
 The price is paid only by disks that name one. These are the first 250 seeds.
@@ -79,14 +108,13 @@ The 15 s was chosen to be longer than that test's outage. A replica also drops a
 No part of the pledges became needless. They cover a power cut, a lost disk, and two restarts together, where a memo does not.
 
 ## The search
-CI searches two starts and one candidacy, with A's partner fixed: 2.9 million states. With one change of partner, by A or B, it also held (42 million, by bit state). `-DDEEP` adds B's own restarts and snapshots, and was not searched to its end.
+The model has two starts and one candidacy, with A's partner fixed: 2.9 million states. With one change of partner, by A or B, it also held (42 million, by bit state). `-DDEEP` adds B's own restarts and snapshots, and was not searched to its end.
 
 `pledge.pml` has a cloned memo beside one pledge and a change of voters: 8.0 million.
 The node's metadata and fences are not modelled. Epochs fence all that incarnations do, and a fenced node erases its memos.
 
 **Wrong guesses.**
-- That a returned memo could not be made safe at all. It can, if everything else gives way.
+- That a model which holds has met the condition. It leaves out two changed disks at once, as beyond the promise, but waiting survives some of those.
 - That the model was sound once it held. A mutant went uncaught, because a term has one entry and B's copy always had it. The copy may now be older.
 - That a vouch stays true while it waits, and that one for B proves the end of B's earlier processes, even on an empty disk. A second reader, a model, found both. The Spin model had checked a vouch's truth as it was used.
-  That reader also saw that a memo's file could be copied and put back, so it now names its own inode.
 - That a disk is current if it lacks no commit. It must also have every epoch that its twin has witnessed, or a vouch for it is false.

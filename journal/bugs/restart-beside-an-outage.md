@@ -17,7 +17,7 @@ Replica A restarts while C is down, and B runs on. A's disk may be an old copy, 
 **Mended wherever the controller runs on**, by [a pledge that the controller holds](../pledges.md). A, B or both may then restart beside C's outage, again and again, and C may return while B is down.
 An earlier pledge, held by B, lost messages in eight ways and was undone. That page says why none of them is left.
 
-[A memo in the machine's memory](../resuming.md) was built for the rest, and is not in the product. Where a vouch is needed, health prints one command for all the nodes.
+[A memo in the machine's memory](../resuming.md) was built, and is not in the product, since it loses messages that waiting keeps. `trust-disk` avoids the stop where disks are never restored. Where a vouch is needed, health prints one command for all the nodes.
 
 These still stop:
 

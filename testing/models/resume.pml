@@ -1,6 +1,6 @@
 /*
- * A restart that counts as a pause: promise 1. Braid does not do this yet; journal/resuming.md has
- * the design. The restart check and the epochs are those of rejoin.pml.
+ * A restart that counts as a pause: promise 1. Braid does not do this; journal/resuming.md says
+ * why. The restart check and the epochs are those of rejoin.pml.
  *
  * Each machine keeps a memo of its replica's state in memory that outlives the process, and that no
  * disk snapshot holds. A replica whose disk has all that the memo names rejoins with no witness.

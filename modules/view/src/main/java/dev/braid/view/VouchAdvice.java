@@ -35,7 +35,8 @@ final class VouchAdvice {
             .map(NodeReport::node)
             .sorted()
             .map(String::valueOf)
-            .collect(Collectors.joining(" ", "braid node vouch ", " --reason TEXT")));
+            .collect(Collectors.joining(" ", "braid node vouch ", " --reason TEXT")),
+ "Where disks are never restored, the setting trust-disk avoids this wait.");
   }
 
   /** A disk that is known to be an old copy in one log may be so unnoticed in the others. */
