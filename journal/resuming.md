@@ -1,6 +1,6 @@
 # A restart that counts as a pause
 
-**This is built, and is not in the product:** it [loses messages](#why-it-is-not-in-the-product) that waiting keeps. [memo.patch](trials/memo/memo.patch) holds its code, tests, documents and models.
+**This is built, and is not in the product:** it [loses messages](#why-it-is-not-in-the-product) that waiting keeps. [memo.patch](trials/memo/memo.patch) holds its code, tests and models, and applies to the commit that last changed it.
 The `resume.pml` that is in the tree models an earlier design, which needs no witness.
 
 ## The problem

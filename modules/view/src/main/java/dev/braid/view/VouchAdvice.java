@@ -36,7 +36,7 @@ final class VouchAdvice {
             .sorted()
             .map(String::valueOf)
             .collect(Collectors.joining(" ", "braid node vouch ", " --reason TEXT")),
- "Where disks are never restored, the setting trust-disk avoids this wait.");
+        "Where disks are never restored, the setting trust-disk avoids this wait.");
   }
 
   /** A disk that is known to be an old copy in one log may be so unnoticed in the others. */
