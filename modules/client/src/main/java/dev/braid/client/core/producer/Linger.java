@@ -73,7 +73,7 @@ final class Linger {
       return false;
     } else if (company == null) {
       company = new Company();
-      loop.schedule(NANOS - (now - send.madeAt), company);
+      loop.schedule(Math.max(0, NANOS - (now - send.madeAt)), company);
     }
     if (!outbox.isLingering) {
       outbox.isLingering = true;

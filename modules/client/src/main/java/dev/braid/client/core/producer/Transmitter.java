@@ -94,6 +94,7 @@ final class Transmitter {
         && !(isOverdue(outbox) && send.sharesKeyWith(outbox.first()))
         && !coalesce(outbox)
         && !linger(outbox, send)) {
+      outbox.isLingering = false; // This send may be another key's, and takes the rest with it.
       pump(outbox);
     }
   }
