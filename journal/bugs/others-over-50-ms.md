@@ -20,7 +20,9 @@ In part. One producer stalled for 622 ms after a cut was mended. A defect that d
 Before that fix, 107 simulated runs each failed one node of three to five for 0.3 to 20 s, with TCP backing off, and brought it back. It was killed, paused, powered off, or cut off in one of five ways.
 No key that it did not lead took over 50 ms, to acknowledgement or delivery, directly or through relays. So no wait by design was found there, at up to 600 small messages a second.
 
-**Still open, and not attempted:** the misses on real processes in sales, catch-ups and failovers. The simulator charges nothing for CPU, and does not show them. They have come with slow syncs or a busy host, but were not traced one by one.
+[Traces](../traces.md) then found why a plain sale missed on a calm host, and those causes are fixed.
+
+**Still open:** after a failover at a sale's peak, one node leads two logs. If that fills its loop, its own keys wait too. A host that withholds CPU, or stalls a disk that several replicas share, also breaks the promise.
 The large message's 0.4 s stays too.
 
 ## Cost

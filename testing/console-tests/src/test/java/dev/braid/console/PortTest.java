@@ -65,6 +65,9 @@ class PortTest {
                       "braid_group_lag_messages" + group + "120.0",
                       "braid_group_parent_lag_messages" + group + "100.0",
                       "braid_group_waiting_lanes" + group + "3.0"));
+      assertThat(get("/metrics"))
+          .contains("braid_traced_messages_total{")
+          .containsPattern("braid_traced_seconds_total.from_ms=.*,keys=.other.,stage=.commit");
       braid.worker(
           "pay",
           "broken",
