@@ -89,23 +89,23 @@ class ArchiveIT {
       Process killed = startCopier(1);
       Process frozen = startCopier(2);
       send();
-      signal("STOP", frozen);
+      pause(frozen);
       split();
       send();
       awaitTrimmed();
-      signal("CONT", frozen);
+      resume(frozen);
       send();
       killed.destroyForcibly();
       split();
       send();
       awaitTrimmed();
 
-      signal("STOP", bucket.process);
+      pause(bucket.process);
       send();
       Wait.until(() -> assertThat(lag().lagSeconds()).isGreaterThan(3));
       assertThat(retained()).isEqualTo(ORDERS);
       frozen.destroyForcibly();
-      signal("CONT", bucket.process);
+      resume(bucket.process);
       assertThat(release.json("archive status pay").get("newest_manifest").asLong()).isPositive();
       startCopier(1);
       awaitTrimmed();
@@ -285,8 +285,19 @@ class ArchiveIT {
     return copier;
   }
 
-  private void signal(String name, Process process) {
-    assertThat(release.shell("kill -" + name + " " + process.pid()).status()).isZero();
+  /** A signal arrives later, so this waits until every thread has stopped. */
+  private void pause(Process process) {
+    assertThat(release.shell("kill -STOP " + process.pid()).status()).isZero();
+    String states = "grep -h ^State /proc/" + process.pid() + "/task/*/status";
+    Wait.until(
+        () ->
+            assertThat(release.shell(states).out().lines())
+                .isNotEmpty()
+                .allMatch(it -> it.contains("stopped")));
+  }
+
+  private void resume(Process process) {
+    assertThat(release.shell("kill -CONT " + process.pid()).status()).isZero();
   }
 
   /** One message of every order. */

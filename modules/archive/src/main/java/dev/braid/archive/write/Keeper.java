@@ -58,12 +58,14 @@ final class Keeper implements PageSink {
             .gather(Gatherers.mapConcurrent(CONCURRENT_READS, this::verified))
             .toList();
     Optional<Observation> observation = observations.get();
-    for (Manifest next; isNews(next = next(objects, observation)); last = archive.newest()) {
-      if (archive.add(next)) {
-        last = next;
-        written.accept(next);
-        break;
-      }
+    Manifest next = next(objects, observation);
+    while (isNews(next) && !archive.add(next)) {
+      last = archive.newest();
+      next = next(objects, observation);
+    }
+    if (isNews(next)) {
+      last = next;
+      written.accept(next);
     }
     lastReceipts = part;
   }

@@ -25,7 +25,6 @@ import picocli.CommandLine.Parameters;
     })
 final class ExportCommand implements Callable<Integer> {
   private static final int UNPROVEN = 3;
-  private static final int BUFFER_BYTES = 64 << 10;
 
   @Parameters(index = "0", paramLabel = "TOPIC")
   String topic;
