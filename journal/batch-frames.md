@@ -53,7 +53,7 @@ Halving a narrowed window when it moves to another lane gave none of 10, and was
 
 ## What is left
 
-- In overload, an append that follows a refused one is still written to three disks, and only then refused as out of order. We suspect that this keeps `bulk` from recovering once it is behind, but have not measured it. [A patch](trials/refuse-after-a-gap/refuse-after-a-gap.patch) refuses such an append at once. It has no test, and has not been timed.
+- In overload, an append that follows a refused one is still written to three disks, and only then refused as out of order. We suspect that this keeps `bulk` from recovering once it is behind, but have not measured it. [A patch](trials/refuse-after-a-gap/refuse-after-a-gap.patch) refuses such an append at once. It has no test, and [would gain little](several-loops.md#bulk).
 - [The ceiling of `bulk`](data-path.md#what-it-achieved) lies between 0.75 and 1 million a second.
-- Each replica hashes a record's keys, and takes its CRC-32 for the digest. Only a new form of entry could leave that to the leader.
+- Each replica hashes a record's keys, and takes its CRC-32 for the digest. A new form of entry [has since left that to the leader](several-loops.md#bulk).
 - An entry is copied once for each follower when it is encoded, and once more when it is decoded.

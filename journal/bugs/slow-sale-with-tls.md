@@ -16,12 +16,12 @@ In shortened sales the busiest loop was 87% busy with TLS, and about 72% without
 
 ## Fix
 
-None. Other threads already encrypt and write large turns, which brought 336 ms down to 165. [One connection for each producer](../relays.md#one-connection-while-a-key-is-split) made it worse.
-[A trial of longer turns](../data-path.md#the-length-of-a-loaded-nodes-turn) met a crowded host, and decided nothing. Several loops in a node have not been built.
+While the loop is loaded, [other threads read and decrypt for it](../several-loops.md#the-sale). In one pair of shortened sales, that took the loop from 87% to 65%, and the worst second from 91 ms to 76.
+Commits in that version waited behind acknowledgements. That has been mended, and has yet to be timed on a calm host. This page stays open until it has.
 
 ## Cost
 
-None yet.
+Up to 1 ms for each send, and up to 4% of the brokers' CPU, while a loop is loaded.
 
 ## Test
 
