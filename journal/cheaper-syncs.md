@@ -27,3 +27,10 @@ It costs writing those bytes twice. So the large entries of a sale's peak get no
 | Direct writes to reused segments | About 20 µs less than filler for each sync in the C program, which would be 3 s per million. Recovery would have to reject an old segment's entries, a reused file must be out of every reader's hands, and a worker that is a little behind would read from the disk. Not built |
 
 `FillerTest` cuts the power among filler, and has a crash between a segment's last sync and its cut.
+
+## Nearly full disks
+
+`LargerTopicTest` failed: three restarts took 104 KB of the last 261 KB, since each log wrote a whole step of filler again. So a disk with less than 64 MiB beyond its reserve now gets none.
+
+The first guess was to write none until a log had been busy since its restart. That was worse. The filler that recovery cut off counted as free, and the disk grew by 858 KB, into its reserve.
+The test now also requires that none of the sends after a restart is saved.

@@ -1121,3 +1121,7 @@ That mark now ends before the nodes start, as in the other timetables. The fault
 ## One vouch for several nodes
 
 `runbook.sh vouch` kills both survivors, where it killed one, and vouches for both in one command. It also requires that health prints that command. Its other assertions are the same.
+
+## A new leader grants no more
+
+`LargerTopicTest` also requires that no send after a restart is saved. Its limit on the disk's growth is the same: [the filler was mended](cheaper-syncs.md#nearly-full-disks).

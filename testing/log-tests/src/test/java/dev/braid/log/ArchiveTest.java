@@ -39,7 +39,7 @@ class ArchiveTest {
     ReplicaContext context =
         new ReplicaContext(
             LOG, node.id, slow.boot(), CRAMPED, new Marks(), _ -> "", (_, _, _) -> {});
-    tail = new Tail(context, slow.disk().open("log"), recovery);
+    tail = new Tail(context, slow.disk().open("log"), recovery, () -> DiskSpace.UNKNOWN);
     archive = new Archive(node.disk.open("log"), tail, recovery.checkpoint().orElseThrow(), node);
     original = archive.latest().segments().getFirst();
     slow.disk().stall(60 * SECOND);

@@ -1,8 +1,10 @@
 package dev.braid.log.store;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
  * Writes filler ahead of a busy log's small entries. Their syncs then change neither the file's
@@ -18,6 +20,12 @@ final class Filler {
   /** Writing the place of a larger entry twice would cost more than its sync saves. */
   private static final int SMALL_ENTRY_BYTES = STEP_BYTES / 8;
 
+  /**
+   * A disk with less room gets none. Topics' quotas follow the last of the room, which would
+   * otherwise change whenever a restart cut the filler off and wrote it again.
+   */
+  private static final int ROOM_BYTES = 256 * STEP_BYTES;
+
   /** Not zeros, which damage also leaves. As an entry's length, it is negative. */
   private static final byte[] STEP = new byte[STEP_BYTES];
 
@@ -26,12 +34,14 @@ final class Filler {
   }
 
   private final Folder folder;
+  private final Supplier<DiskSpace> space;
 
   /** Where the open segment's last filler ends; or 0. */
   private int filledTo;
 
-  Filler(Folder folder) {
+  Filler(Folder folder, Supplier<DiskSpace> space) {
     this.folder = folder;
+    this.space = space;
   }
 
   void onWritten(String file, Entry entry) {
@@ -41,7 +51,9 @@ final class Filler {
         folder.truncate(file, end);
       }
       filledTo = 0;
-    } else if (end >= Math.max(filledTo, FROM_BYTES) && entry.length() <= SMALL_ENTRY_BYTES) {
+    } else if (end >= Math.max(filledTo, FROM_BYTES)
+        && entry.length() <= SMALL_ENTRY_BYTES
+        && space.get().availableBytes() >= ROOM_BYTES) {
       folder.write(file, end, STEP);
       filledTo = end + STEP_BYTES;
     }

@@ -2,6 +2,7 @@ package dev.braid.log.store;
 
 import static dev.braid.protocol.Invariant.check;
 
+import dev.braid.log.DiskSpace;
 import dev.braid.log.LogSettings;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The live end of a replica's log: its recent entries, its term, and which of them are synced.
@@ -56,11 +58,11 @@ public final class Tail {
   private long cachedBytes;
   private Entry lastFound;
 
-  public Tail(ReplicaContext context, Folder folder, Recovery recovery) {
+  public Tail(ReplicaContext context, Folder folder, Recovery recovery, Supplier<DiskSpace> space) {
     Checkpoint checkpoint = recovery.checkpoint().orElseThrow();
     this.context = context;
     this.folder = folder;
-    this.filler = new Filler(folder);
+    this.filler = new Filler(folder, space);
     this.entries = new ArrayList<>(recovery.entries());
     this.base = checkpoint.point();
     this.segment = checkpoint.nextSegment();

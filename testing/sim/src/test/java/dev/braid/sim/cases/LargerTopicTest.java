@@ -56,7 +56,7 @@ class LargerTopicTest {
       cluster.nodes().forEach(node -> node.machine().kill());
       cluster.nodes().forEach(SimNode::start);
       cluster.awaitWhole();
-      write("clicks", 100);
+      assertThat(write("clicks", 100)).noneMatch(Sent::isSaved);
     }
     assertThat(cluster.nodes().getFirst().machine().disk().usedBytes())
         .isLessThan(used + 3 * MESSAGE_BYTES);
