@@ -70,4 +70,10 @@ Braid's p99 was 2.7 times its median, and the skeleton's 2.4 times. So most of t
 By the leaders' own histogram, 14% of saves took over 25 ms, and 1.9% over 50. A log has one entry in flight, so a send waits for a commit and a half, and meets any stall in either. Nothing has been changed for that.
 
 ### The hard cases together
-`workloads/tallyway-hard-cases.yaml` is ready. Its like, `sim crowd hard-cases`, recovered on seed 1 with a longest write of 3.5 s.
+`workloads/tallyway-hard-cases.yaml` is ready. Its like, `sim crowd hard-cases`, recovered on seeds 1 and 502, with longest writes of 3.5 and 2.6 s. **On seed 501 a write waited 6.3 s.**
+
+- **A wrong guess:** that a relay's window of 4 KB starved a full leader. Keeping 16 or 32 KB, or halving only for a growing delay, changed nothing.
+- **The cause:** one log's two survivors split their vote five times, over 2.9 s. Queues delayed their requests by up to 60 ms, and their first timeouts differ by at most 50. Now the worse of two tied candidates waits twice as long.
+
+Seeds 501, 503 and 504 then recovered, with longest writes of 2.6, 3.8 and 3.9 s. The first closed with a p99 of 149 ms, against a limit of 150.
+After the loss, a message costs 8 to 12 packets for two seconds, against 4.4 before it. About 20,000 new connections are part of that, and have not been looked into.

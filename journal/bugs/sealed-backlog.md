@@ -51,6 +51,8 @@ Widening a window faster for a longer backlog changed nothing. Never narrowing i
 It takes an eighth to a third off the longest write, by moving the backlog in front of the leader's other keys. And no order of sends can beat the time to drain, which only CPU shortens.
 A cheaper message would be speed work, which this round rules out.
 
+[Pacing](../pacing.md) has since cut other keys' median to a fifth. On 16 cores of a crowded host, their worst second was still 3.4 s, and a write waited 8.0 s.
+
 ## Cost
 
 After a seal, a producer whose window was narrow takes a few round trips to widen it again.

@@ -21,6 +21,7 @@ final class PendingSend extends Send implements Runnable {
 
   // Guarded by the lock.
   boolean holdsRoom;
+  boolean mayUseReserve;
 
   /** Null unless it is in the index of {@link UnansweredSends}. */
   SubKey indexedAs;

@@ -2,6 +2,7 @@ package dev.braid.client;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The bound on the memory of a producer's sends. Room that is freed goes at once to the sends that
@@ -11,14 +12,22 @@ final class SendBuffer {
   /** What a send holds beyond its record. */
   static final int SEND_OVERHEAD_BYTES = 128;
 
+  /** One part in this is kept from the keys that the cluster is holding back. */
+  private static final int RESERVE_DIVISOR = 8;
+
   private final long limitBytes;
+  private final Predicate<PendingSend> isPaced;
 
   /** At most one entry for each of the application's threads. Empty while there is room. */
   private final Map<Waiters.Waiter, PendingSend> queue = new LinkedHashMap<>();
 
+  /** Likewise, for the keys that are held back, so that no other waits behind them. */
+  private final Map<Waiters.Waiter, PendingSend> pacedQueue = new LinkedHashMap<>();
+
   private long bytes;
 
-  SendBuffer(long limitBytes) {
+  SendBuffer(long limitBytes, Predicate<PendingSend> isPaced) {
+    this.isPaced = isPaced;
     this.limitBytes = limitBytes;
   }
 
@@ -27,7 +36,15 @@ final class SendBuffer {
   }
 
   boolean hasRoomFor(PendingSend send) {
-    return send.holdsRoom || bytes < limitBytes;
+    return send.holdsRoom
+        || bytes < limitBytes - limitBytes / RESERVE_DIVISOR
+        || (bytes < limitBytes && mayUseReserve(send));
+  }
+
+  /** The loop begins a pace without the lock, and a call that has found room must not lose it. */
+  private boolean mayUseReserve(PendingSend send) {
+    send.mayUseReserve |= !isPaced.test(send);
+    return send.mayUseReserve;
   }
 
   void take(PendingSend send) {
@@ -38,9 +55,17 @@ final class SendBuffer {
   void free(PendingSend send) {
     bytes -= send.holdsRoom ? send.bytes : 0;
     send.holdsRoom = false;
-    while (bytes < limitBytes && !queue.isEmpty()) {
-      Waiters.Waiter next = queue.keySet().iterator().next();
-      take(queue.remove(next));
+    serve(queue);
+    serve(pacedQueue);
+  }
+
+  private void serve(Map<Waiters.Waiter, PendingSend> waiters) {
+    while (bytes < limitBytes && !waiters.isEmpty()) {
+      Waiters.Waiter next = waiters.keySet().iterator().next();
+      if (waiters == pacedQueue && !hasRoomFor(waiters.get(next))) {
+        return;
+      }
+      take(waiters.remove(next));
       next.wakeIfDue();
     }
   }
@@ -50,15 +75,17 @@ final class SendBuffer {
     if (hasRoomFor(send)) {
       take(send);
     } else {
-      queue.put(waiter, send);
+      (mayUseReserve(send) ? queue : pacedQueue).put(waiter, send);
     }
   }
 
   void withdraw(Waiters.Waiter waiter) {
     queue.remove(waiter);
+    pacedQueue.remove(waiter);
   }
 
   void wakeAll() {
     queue.keySet().forEach(Waiters.Waiter::wakeIfDue);
+    pacedQueue.keySet().forEach(Waiters.Waiter::wakeIfDue);
   }
 }

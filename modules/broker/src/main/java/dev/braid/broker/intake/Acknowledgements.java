@@ -3,9 +3,11 @@ package dev.braid.broker.intake;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.lane.Append;
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.load.Throttle;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.AcksWriter;
 import dev.braid.protocol.wire.NumberOutcome;
+import java.util.function.IntFunction;
 
 /**
  * Gathers a client's consecutive acknowledgements into one frame, with one row for each run of a
@@ -17,6 +19,7 @@ final class Acknowledgements {
 
   private final Clock clock;
   private final AppendRate rate;
+  private final IntFunction<Throttle> throttleOfTopic;
 
   /** Null if nothing is waiting to be sent. */
   private Client client;
@@ -35,9 +38,10 @@ final class Acknowledgements {
   private long tookMillis;
   private NumberOutcome outcome;
 
-  Acknowledgements(Clock clock, AppendRate rate) {
+  Acknowledgements(Clock clock, AppendRate rate, IntFunction<Throttle> throttleOfTopic) {
     this.clock = clock;
     this.rate = rate;
+    this.throttleOfTopic = throttleOfTopic;
   }
 
   /** The outcome is null unless the append is a named producer's. */
@@ -69,6 +73,7 @@ final class Acknowledgements {
             && itsOutcome == null;
     if (!covers) {
       beginRow(to);
+      rows.pace(throttleOfTopic.apply(append.topic).gapMicros());
       producer = append.producer;
       lane = append.lane;
       outcome = itsOutcome;

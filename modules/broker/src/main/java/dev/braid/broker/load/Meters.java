@@ -1,9 +1,11 @@
 package dev.braid.broker.load;
 
+import dev.braid.broker.Tuning;
 import dev.braid.broker.lane.Lane;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The meters of a log's open lanes. */
@@ -11,8 +13,11 @@ public final class Meters {
   private final Clock clock;
   private final Long2ObjectHashMap<Meter> meters = new Long2ObjectHashMap<>();
   private final LogDelay delay;
+  private final Tuning tuning;
+  private final Int2ObjectHashMap<Throttle> throttles = new Int2ObjectHashMap<>();
 
-  public Meters(Clock clock) {
+  public Meters(Clock clock, Tuning tuning) {
+    this.tuning = tuning;
     this.clock = clock;
     this.delay = new LogDelay(clock);
   }
@@ -39,6 +44,24 @@ public final class Meters {
 
   public LogDelay delay() {
     return delay;
+  }
+
+  public Throttle throttleOf(int topic) {
+    Throttle throttle = throttles.get(topic);
+    if (throttle == null) {
+      throttle = new Throttle(tuning, clock.nanos());
+      throttles.put(topic, throttle);
+    }
+    return throttle;
+  }
+
+  public boolean isThrottling() {
+    return throttles.values().stream().anyMatch(Throttle::isLimiting);
+  }
+
+  public void endPeriod() {
+    delay.endPeriod();
+    throttles.values().removeIf(throttle -> throttle.isUnused(clock.nanos()));
   }
 
   public void retain(List<Lane> open) {

@@ -19,37 +19,10 @@ public final class TopicDelay {
 
   private static final long INTERVAL_NANOS = 400 * Clock.MILLISECOND;
 
-  /** A median needs this many, however long they take to come. */
-  private static final int MIN_SAMPLES = 8;
-
   private static final long NEVER = Long.MAX_VALUE;
 
-  private static final class Histogram {
-    final int[] counts = new int[MAX_MILLIS + 1];
-    int total;
-
-    void add(long millis) {
-      counts[Math.clamp(millis, 1, MAX_MILLIS)]++;
-      total++;
-    }
-
-    /** The median, after which it starts afresh; or 0 if it has too few samples. */
-    int takeMedian() {
-      if (total < MIN_SAMPLES) {
-        return 0;
-      }
-      int median = 0;
-      for (int below = 0; 2 * below < total; below += counts[median]) {
-        median++;
-      }
-      Arrays.fill(counts, 0);
-      total = 0;
-      return median;
-    }
-  }
-
-  private final Histogram measured = new Histogram();
-  private final Histogram reported = new Histogram();
+  private final Median measured = new Median();
+  private final Median reported = new Median();
   private final int[] recentMillis = new int[(int) (INTERVAL_NANOS / LogDelay.PERIOD_NANOS)];
   private long periods;
   private int millis;
@@ -71,11 +44,11 @@ public final class TopicDelay {
 
   /** Ends a period, unless it has too few samples. Says whether it did. */
   boolean endPeriod(long now) {
-    if (measured.total < MIN_SAMPLES) {
+    if (!measured.isKnown()) {
       return false;
     }
-    int measuredMedian = measured.takeMedian();
-    int reportedMedian = reported.takeMedian();
+    int measuredMedian = measured.take();
+    int reportedMedian = reported.take();
     millis = Math.max(measuredMedian, reportedMedian);
     recentMillis[(int) (periods++ % recentMillis.length)] = millis;
     queueingMillis = Math.max(0, reportedMedian - measuredMedian);

@@ -14,6 +14,7 @@ public final class AcksReader {
   private long sequence;
   private int digest;
   private long tookMillis;
+  private long gapMicros;
 
   AcksReader(ByteSlice rows) {
     this.in = rows.reader();
@@ -25,13 +26,14 @@ public final class AcksReader {
       return false;
     }
     flags = in.int8();
-    if (flags > (AcksWriter.OUTCOME | AcksWriter.BUSY | AcksWriter.SLOW)) {
+    if (flags > (AcksWriter.OUTCOME | AcksWriter.BUSY | AcksWriter.SLOW | AcksWriter.PACED)) {
       throw new MalformedException("an acknowledgement cannot have the flags " + flags);
     }
     lane = in.varint();
     sequence = in.varint();
     digest = in.int32();
     tookMillis = (flags & AcksWriter.SLOW) == 0 ? 0 : in.varint();
+    gapMicros = (flags & AcksWriter.PACED) == 0 ? 0 : in.varint();
     return true;
   }
 
@@ -56,6 +58,11 @@ public final class AcksReader {
   /** How long the leader itself took, for which the network is not to blame; 0 unless long. */
   public long tookMillis() {
     return tookMillis;
+  }
+
+  /** The time that the producer is to leave for each send of a split key to this log; or 0. */
+  public long gapMicros() {
+    return gapMicros;
   }
 
   /**

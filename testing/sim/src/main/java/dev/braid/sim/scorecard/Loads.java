@@ -169,6 +169,11 @@ final class Loads {
         "broker-short-of-cpu", _ -> Load.of(fastWorkers.limitedTo(8_000, 0), 1_200, 11, sale));
     loads.put(
         "broker-short-of-packets", _ -> Load.of(fastWorkers.limitedTo(0, 14_000), 1_200, 11, sale));
+    Cluster threeBrokers = Cluster.of(3, 12, 12, 10_000).withProducers(100).limitedTo(16_000, 0);
+    loads.put(
+        "sale-of-twice-the-cluster",
+        _ -> Load.of(threeBrokers, 3_000, 12, Sale.of(1, 3, 75_000, 2)));
+
     Load even = Load.of(fastWorkers, 4_000, 10).skewed(0);
     loads.put(
         "one-broker-loses-cpu", dice -> even.with(new Slowdown(1, dice.between(1_200, 2_600), 0)));

@@ -282,6 +282,7 @@ class ReliefTest {
 
   private void assertRecovered(Traffic traffic) {
     shop.close();
+
     assertThat(traffic.acknowledgements().longest()).isLessThan(5_000);
     assertThat(traffic.acknowledgements().lastSecond().p99()).isLessThan(Shop.QUIET_MILLIS);
   }

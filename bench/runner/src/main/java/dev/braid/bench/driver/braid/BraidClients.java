@@ -25,6 +25,10 @@ final class BraidClients implements Clients {
   private static final ProducerOptions OPEN_LOOP =
       ProducerOptions.DEFAULT
           .withMaxBlock(Duration.ZERO)
+          .withBufferBytes(
+              Optional.ofNullable(System.getenv("BENCH_BUFFER_BYTES"))
+                  .map(Long::parseLong)
+                  .orElse(ProducerOptions.DEFAULT.bufferBytes()))
           .withDirectConnections(
               Optional.ofNullable(System.getenv("BENCH_CONNECTIONS"))
                   .map(Integer::parseInt)

@@ -63,6 +63,11 @@ final class Outbox {
   int hedges;
   boolean paused;
 
+  /** Whether the {@link Pacer} is holding its next send. */
+  private boolean awaitsTurn;
+
+  private boolean hasOnlySplitKeys = true;
+
   /** Whether the {@link Transmitter} is to look at it in this turn. */
   boolean isPumped;
 
@@ -114,6 +119,7 @@ final class Outbox {
     send.digest = lastDigest;
     send.doubts = 0;
     send.state = Send.State.QUEUED;
+    hasOnlySplitKeys &= send.isSplit;
     send.resent |= isHeldUp(); // It will arrive in a burst that is not heat.
     if (last == null) {
       first = send;
@@ -165,15 +171,46 @@ final class Outbox {
     return first != null && first.doubts > 0 && first.stampMillis < millis;
   }
 
-  /** The next send that the window lets out, now counted as in flight; or null. */
+  boolean hasOnlySplitKeys() {
+    return hasOnlySplitKeys;
+  }
+
+  boolean awaitsTurn() {
+    return awaitsTurn && hasOnlySplitKeys;
+  }
+
+  /** Whether its silence is only the {@link Pacer}'s doing. */
+  boolean isResting() {
+    return awaitsTurn && flying == 0;
+  }
+
+  void awaitTurn() {
+    awaitsTurn = true;
+  }
+
+  void onTurn(long now) {
+    if (isResting()) {
+      progressAt = now;
+      unansweredSince = first != null && first.doubts > 0 ? unansweredSince : now;
+    }
+    awaitsTurn = false;
+  }
+
+  /** Whether the window lets another send out. */
+  boolean mayLaunch() {
+    return waiting > 0
+        && flying < window.sends()
+        && flyingBytes < WINDOW_BYTES
+        && !(hasKept() && nextWaiting().sequence >= keptBelow);
+  }
+
+  Send nextWaiting() {
+    return lastFlying == null ? first : lastFlying.behind;
+  }
+
+  /** Returns that send, now counted as in flight. */
   Send launch() {
-    if (waiting == 0 || flying >= window.sends() || flyingBytes >= WINDOW_BYTES) {
-      return null;
-    }
-    Send send = lastFlying == null ? first : lastFlying.behind;
-    if (hasKept() && send.sequence >= keptBelow) {
-      return null;
-    }
+    Send send = nextWaiting();
     lastFlying = send;
     waiting--;
     flying++;

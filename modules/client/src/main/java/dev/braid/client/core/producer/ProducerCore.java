@@ -177,6 +177,11 @@ public final class ProducerCore implements Link.Listener {
     return transmitter.resends();
   }
 
+  /** Whether a log is pacing that one's key. From any thread. */
+  public boolean isPaced(Send send) {
+    return transmitter.pacer.pacesKeyOf(send);
+  }
+
   public int connections() {
     return links.openCount();
   }
@@ -272,6 +277,7 @@ public final class ProducerCore implements Link.Listener {
 
   void noteLeadersLoad(Outbox outbox, AcksReader row) {
     outbox.tookNanos = row.tookMillis() * Clock.MILLISECOND;
+    transmitter.pacer.onAnswer(outbox, row.gapMicros());
     if (row.busy()) {
       transmitter.onLeaderBusy();
     }
@@ -286,9 +292,7 @@ public final class ProducerCore implements Link.Listener {
     }
     hedges.onSaved(outbox, link);
     outbox.measure(now, next, trips);
-    if (!outbox.first().isSplit) { // Or it may have lingered on purpose.
-      leaders.onDelay(outbox.log(), trips.queuedNanos(now - outbox.first().sentAt), now);
-    }
+    leaders.onDelay(outbox.log(), trips.queuedNanos(now - outbox.first().sentAt), now);
     outbox.saveBelow(next);
     trips.onAnswer(now - outbox.progressAt);
     outbox.progressAt = now;
@@ -367,6 +371,9 @@ public final class ProducerCore implements Link.Listener {
       return;
     }
     outboxes.remove(outbox.lane);
+    if (transmitter.pacer.of(outbox) != null) {
+      outbox.window.restart(); // Its backlog must not reach another log all at once.
+    }
     List<Send> sends = outbox.drainUnwritten();
     int lanes = (int) sends.stream().mapToLong(it -> map.laneOf(it.position)).distinct().count();
     for (Send send : sends) {

@@ -63,7 +63,9 @@ final class Timeouts implements Runnable {
     long silentSince = now;
     for (Outbox outbox : inTurn) {
       check(outbox, now);
-      silentSince = Math.min(silentSince, Math.min(outbox.progressAt, outbox.unansweredSince));
+      if (!outbox.isResting()) {
+        silentSince = Math.min(silentSince, Math.min(outbox.progressAt, outbox.unansweredSince));
+      }
     }
     if (!isSet && (!outboxes.isEmpty() || firstMap.hasSends())) {
       set(now - silentSince);
@@ -75,6 +77,8 @@ final class Timeouts implements Runnable {
       outbox.expire("the deadline passed: " + outbox.trouble);
     } else if (outbox.keepsInVain() && outbox.forgetKept()) {
       transmitter.retryLater(outbox, outbox.trouble);
+    } else if (outbox.isResting()) {
+      return;
     } else if (outbox.link != null && hedges.mayResend(outbox)) {
       transmitter.retryLater(outbox, "no answer from node " + outbox.node);
     } else if (outbox.link != null) {

@@ -41,6 +41,7 @@ final class Transmitter {
   private final Locator locator;
   private final ProducerBudget budget;
   private final Coalescer coalescer;
+  final Pacer pacer;
   private AppendsWriter frame;
 
   private final HeavyKeys heavyKeys = new HeavyKeys();
@@ -75,6 +76,7 @@ final class Transmitter {
     this.budget = budget;
     this.trips = budget.trips;
     this.coalescer = new Coalescer(loop, trips, this::pump);
+    this.pacer = new Pacer(host, this::pump);
   }
 
   void bindTo(int topicId) {
@@ -100,7 +102,7 @@ final class Transmitter {
   }
 
   private boolean linger(Outbox outbox, Send send) {
-    if (!send.isSplit || send.resent || router.relays()) {
+    if (!send.isSplit || send.resent || router.relays() || pacer.of(outbox) != null) {
       return false;
     }
     long now = loop.nanos();
@@ -142,7 +144,11 @@ final class Transmitter {
 
   /** What its window allows will leave once the work in hand is done. */
   void pump(Outbox outbox) {
-    if (outbox.isPumped || outbox.isLingering || outbox.paused || !outbox.hasWaiting()) {
+    if (outbox.isPumped
+        || outbox.isLingering
+        || outbox.awaitsTurn()
+        || outbox.paused
+        || !outbox.hasWaiting()) {
       return;
     } else if (pumped == null) {
       pumped = new ArrayList<>(2);
@@ -186,11 +192,15 @@ final class Transmitter {
 
   private void launch(Outbox outbox, long now) {
     long stampMillis = stamps.nowIn(outbox.log());
-    int delayMillis = leaders.delayMillis(outbox.log(), now);
-    Send ahead = outbox.lastFlying();
-    outbox.progressAt = ahead == null ? now : outbox.progressAt; // Lingering is no silence.
+    Pacer.Pace pace = pacer.of(outbox);
+    int delayMillis =
+        pace == null ? leaders.delayMillis(outbox.log(), now) : pace.backlogMillis(outbox, now);
+    // Lingering is no silence.
+    outbox.progressAt = outbox.lastFlying() == null ? now : outbox.progressAt;
     boolean timed = false;
-    for (Send send = outbox.launch(); send != null; ahead = send, send = outbox.launch()) {
+    while (outbox.mayLaunch() && (pace == null || pace.take(outbox, now))) {
+      Send ahead = outbox.lastFlying();
+      Send send = outbox.launch();
       if (!frame.hasRoomFor(send.record.length)) {
         sendFrame(outbox.link, outbox.node);
       }
@@ -215,6 +225,7 @@ final class Transmitter {
           send.record,
           0,
           send.record.length);
+
       if (send.resent) {
         resends++;
       }

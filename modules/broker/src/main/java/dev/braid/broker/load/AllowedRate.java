@@ -1,0 +1,74 @@
+package dev.braid.broker.load;
+
+import dev.braid.protocol.port.Clock;
+
+/**
+ * The messages a second that a {@link Throttle} allows each producer. As in CUBIC, it falls at
+ * once, and rises slowly only near what was too much.
+ */
+final class AllowedRate {
+  /** Producers that send less often have nothing to batch, and would hear of changes too late. */
+  static final double LOWEST = 4;
+
+  private static final double DECREASE = 0.15;
+
+  /** Once the queue has drained, it returns quickly to this share of what was too much. */
+  private static final double SETTLED = 0.95;
+
+  // In one period.
+  private static final double LEAST_INCREASE = 0.005;
+  private static final double MOST_INCREASE = 0.05;
+
+  /** Producers hear of a change, and report what it did, after about this many sends. */
+  private static final int EFFECT_SENDS = 12;
+
+  private static final long SOONEST_EFFECT_NANOS = 200 * Clock.MILLISECOND;
+  private static final long LATEST_EFFECT_NANOS = 600 * Clock.MILLISECOND;
+
+  private double perSecond;
+
+  /** It starts high, since the first queue may have been chance, while a sale is still growing. */
+  private double leastIncrease = MOST_INCREASE;
+
+  // As they were when the log was last full.
+  private long fullAt = Long.MIN_VALUE / 2;
+  private double fullPerSecond = Double.POSITIVE_INFINITY;
+  private double fullLoad = Double.POSITIVE_INFINITY;
+
+  AllowedRate(double perSecond) {
+    this.perSecond = perSecond;
+  }
+
+  double perSecond() {
+    return perSecond;
+  }
+
+  long effectNanos() {
+    long nanos = (long) (EFFECT_SENDS * Clock.SECOND / perSecond);
+    return Math.clamp(nanos, SOONEST_EFFECT_NANOS, LATEST_EFFECT_NANOS);
+  }
+
+  /** The queue is 1 at its target. */
+  void onFull(long now, double queue, double load) {
+    if (now - fullAt >= effectNanos()) {
+      fullAt = now;
+      fullPerSecond = perSecond;
+      fullLoad = load;
+      leastIncrease = Math.max(LEAST_INCREASE, leastIncrease / 3);
+      decrease(Math.min(queue, 2));
+    }
+  }
+
+  void decrease(double steps) {
+    perSecond = Math.max(LOWEST, perSecond * (1 - steps * DECREASE));
+  }
+
+  /** The load says how near it is, too, since that falls as some producers catch up. */
+  void increase(long now, double queue, double load) {
+    double seconds = (double) (now - fullAt) / Clock.SECOND;
+    double room =
+        Math.max(SETTLED - perSecond / fullPerSecond, (1 - DECREASE - load / fullLoad) / 4);
+    double wanted = Math.max(room / 2, 2 * LEAST_INCREASE * seconds * seconds);
+    perSecond *= 1 + (1 - queue) * (1 - queue) * Math.clamp(wanted, leastIncrease, MOST_INCREASE);
+  }
+}
