@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** What one group has handled, across all its workers. Checks promises 2 and 3. */
 public final class GroupHistory {
@@ -24,7 +25,7 @@ public final class GroupHistory {
     int next;
   }
 
-  /** The first and last of a lane's first deliveries, as indexes into the group's. */
+  /** A lane's first delivery, and the last that its children wait for, among the group's first. */
   private record Span(int first, int last) {}
 
   private final String topic;
@@ -36,6 +37,7 @@ public final class GroupHistory {
   private final Map<Long, Span> spans = new TreeMap<>();
   private final Set<Sent> unchecked = new HashSet<>();
   private final Set<MessageId> skippable = new HashSet<>();
+  private Predicate<Delivery> mayBePassed = _ -> false;
   private long owedSince;
   private long ignoredBefore;
   private int redeliveries;
@@ -61,9 +63,10 @@ public final class GroupHistory {
     }
     requireOrder(run, sent);
     placeInRun.put(sent, run.length++);
-    Span span = new Span(firstDeliveries.size(), firstDeliveries.size());
+    int index = firstDeliveries.size();
+    Span span = new Span(index, mayBePassed.test(delivery) ? -1 : index);
     if (delivery.lane() != Delivery.REPLAYED) { // A dead letter is an exception to promise 3.
-      spans.merge(delivery.lane(), span, (old, now) -> new Span(old.first, now.last));
+      spans.merge(delivery.lane(), span, (old, now) -> new Span(old.first, Math.max(old.last, now.last)));
     }
     firstDeliveries.add(sent);
   }
@@ -102,6 +105,11 @@ public final class GroupHistory {
   /** An operator has asked to skip this message, so the group need never handle it. */
   public void maySkip(MessageId id) {
     skippable.add(id);
+  }
+
+  /** From now on, children need not have waited for these. */
+  public void mayPass(Predicate<Delivery> deliveries) {
+    mayBePassed = deliveries;
   }
 
   /** The first message that is known to be stored and that the group has yet to handle. */
@@ -146,7 +154,7 @@ public final class GroupHistory {
           () ->
               "%s got %s before its ancestor's %s"
                   .formatted(name, firstDeliveries.get(span.first), firstDeliveries.get(earlier)));
-      lastWithAncestors.put(lane.id(), span == null ? earlier : span.last);
+      lastWithAncestors.put(lane.id(), span == null ? earlier : Math.max(earlier, span.last));
     }
   }
 

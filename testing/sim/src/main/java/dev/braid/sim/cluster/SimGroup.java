@@ -10,6 +10,7 @@ import dev.braid.sim.check.Leases;
 import dev.braid.sim.check.Lineage;
 import dev.braid.sim.check.Sent;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A consumer group, and the checks on all that its workers handle. */
 public final class SimGroup {
@@ -21,7 +22,6 @@ public final class SimGroup {
 
   private final Leases leases = new Leases();
   private GroupHistory handled;
-  private boolean mayPass;
 
   SimGroup(String topic, String name, GroupSettings settings, History history, Calls calls) {
     this.topic = topic;
@@ -64,9 +64,9 @@ public final class SimGroup {
     handled.maySkip(id);
   }
 
-  /** Excuses it from promise 3, since it passes stuck sub-keys. Promise 2 is still checked. */
-  public void mayPass() {
-    mayPass = true;
+  /** Lets children come before these messages, whose sub-keys may be stuck, and before no other. */
+  public void mayPass(Predicate<Delivery> deliveries) {
+    handled.mayPass(deliveries);
   }
 
   /** Starts its history afresh, so that after a seek it is owed everything again, in order. */
@@ -94,9 +94,7 @@ public final class SimGroup {
   }
 
   void requireParentsFirst(Lineage lineage) {
-    if (!mayPass) {
-      handled.requireParentsFirst(lineage);
-    }
+    handled.requireParentsFirst(lineage);
   }
 
   Sent onHandled(Delivery delivery) {

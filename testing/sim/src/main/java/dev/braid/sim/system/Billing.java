@@ -71,7 +71,7 @@ final class Billing {
             new Operation.SetDeadLetters(Orders.TOPIC, GROUP, DEAD_LETTERS, attempts),
             Result.Done.class);
     if (dice.chance(0.3)) {
-      group.mayPass();
+      group.mayPass(_ -> true); // In an outage, any sub-key may be stuck.
       cluster.admin().call(new Operation.PassStuck(Orders.TOPIC, GROUP, true), Result.Done.class);
     }
     workers.form(group, this::configure);

@@ -45,7 +45,7 @@ class PassSeedsTest {
     shop = new Shop(seed, 3, 1, settings, LogSettings.DEFAULT, Tuning.DEFAULT);
     dice = shop.world.dice().fork();
     ledger = shop.crew("ledger", GroupSettings.DEFAULT.withStrict(seed % 4 != 0));
-    ledger.group.mayPass();
+    ledger.group.mayPass(it -> it.message().subKey().startsWith("bad"));
     shop.admin.call(new Operation.PassStuck(Shop.TOPIC, "ledger", true), Result.Done.class);
     shop.admin.call(
         new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 0), Result.Done.class);

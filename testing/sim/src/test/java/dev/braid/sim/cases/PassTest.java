@@ -150,7 +150,7 @@ class PassTest {
   }
 
   private void pass(boolean on) {
-    ledger.group.mayPass();
+    ledger.group.mayPass(it -> it.message().subKey().startsWith("bad"));
     shop.admin.call(new Operation.PassStuck(Shop.TOPIC, "ledger", on), Result.Done.class);
   }
 
