@@ -1073,21 +1073,23 @@ None of the five excuses gained a planted violation. The reading of `Fence.withh
 
 ## Filler in open segments
 
-The benchmark's `corrupt` avoided zeros, as space that is set aside. It now avoids the filler's byte too, so that it still strikes data. Nobody else has checked this yet.
+The benchmark's `corrupt` avoided zeros, as space that is set aside. It now avoids the filler's byte too, so that it still strikes data.
 
 ## A simulated CPU reads clients after peers
 
 `Machine.limitCpu` had one queue for all events. It now reads 32 of its clients' events in each turn, which is about what a real node reads in half a millisecond. A first version took that time literally, and starved the clients of the scorecard's slowest machines. That changes the machines of `SealedBacklogTest`, `SlowLeaderTest`, `SplitNewsTest` and the scorecard's loads that are short of CPU.
-No limit, load or seed changed. Three cases of `SealedBacklogTest` lost their marks, and must now pass ([the bug](bugs/overload-deposes-a-leader.md)). Nobody else has checked this yet.
+No limit, load or seed changed. Three cases of `SealedBacklogTest` lost their marks, and must now pass ([the bug](bugs/overload-deposes-a-leader.md)).
 
 `MachineNumberTest` now gives the address that a node sees, where it gave the node's own. It asks for the same choices, and for two more.
 `SickNodeTest.oneThatLosesManyPackets…` allows 4 s, where it allowed 5, and has lost its mark.
+
 ## An owner of several topics
 
 `LargerTopicTest.aLargeTopicIsWritableBesideAnOwnerOfSeveral` showed [no-quota-by-principal](bugs/no-quota-by-principal.md) in a cluster with no principals, where no fix could tell whose the topics were.
 One principal now creates and writes its five topics, and has no quota. The sizes, the load and the assertion are the same. Five topics with no owner still fill the disks, which the earlier test shows as `aLargeTopicIsWritableBesideSeveralWithNoOwner`.
 
 `PortTest` expects every metric of the alerts from a node without rules. It now leaves out `braid_quota_used` and `braid_quota_limit`, which `PrincipalQuotaIT` expects.
+
 ## Passing, and an early release after a merge
 
 - The seeds' `billing` group passes its stuck sub-keys in 30% of its runs. In those it is excused from parents first (`SimGroup.mayPass`), and from nothing else. The other groups are checked as before.
@@ -1098,15 +1100,18 @@ One principal now creates and writes its five topics, and has no quota. The size
 
 The linger is 14 ms, and was 20. `LingeringTest` expects the split key's p99 between 14 and 24 ms, where it had 20 and 30. `FramesTest` pins one more byte of `Deliver` and of `Progress`.
 `SplitVotesTest` and one case of `RepeatedSalesTest` lost their marks, and are otherwise unchanged.
+
 ## The heap's budget, and polled futures
 
 - `HeapBudgetTest.everyLimitAtOnceFitsInTheHeap` added all the lanes that were asked for. It now adds those that `HeapBudget.laneBytes` admits, and never fewer than came before the producers. Its limit is the same.
 - `PolledWorkerTest` required that one polled future be collected at once. No fix can do that and still complete an `anyOf`. It now polls 10,000 times, and requires that at most 1,024 futures are kept, that a cancelled one is collected, and that a later wait still ends.
 - `FewSegmentsFreeTest` has one more case, with elections while the node is down.
+
 ## The check's `archives` timetable
 
 Its first run broke B7 2,059 times. It marked "no log has a majority" from 96.4 s until the cluster was healthy, at 110.7 s, though it had started the nodes again by 102.4 s. The example that the judge printed was acknowledged at 108.5 s.
-That mark now ends before the nodes start, as in the other timetables. The faults, the load and the time that is excused from the 5 s are the same. Nobody else has checked this yet.
+That mark now ends before the nodes start, as in the other timetables. The faults, the load and the time that is excused from the 5 s are the same.
+
 ## The benchmark in the archive
 
 `CommandLineIT` expected `braid bench` to be missing from a release. It is there now, so the test expects that of `braid sim`.
@@ -1118,6 +1123,7 @@ That mark now ends before the nodes start, as in the other timetables. The fault
 ## The audit line of a split
 
 `StormTest` allowed a split two lines in the nodes' logs, however many producers it redirects. An operator's split now has an audit line too, so the test names those three lines.
+
 ## One vouch for several nodes
 
 `runbook.sh vouch` kills both survivors, where it killed one, and vouches for both in one command. It also requires that health prints that command. Its other assertions are the same.
@@ -1125,3 +1131,36 @@ That mark now ends before the nodes start, as in the other timetables. The fault
 ## A new leader grants no more
 
 `LargerTopicTest` also requires that no send after a restart is saved. Its limit on the disk's growth is the same: [the filler was mended](cheaper-syncs.md#nearly-full-disks).
+## A second reading, from 94f65efa
+
+The reader, a model, wrote none of these changes. It read every changed test, fixture and checker from 94f65efa to 57185456.
+
+| change | verdict |
+| --- | --- |
+| `BadInputIT`'s hello | As strict. `AgreedVersionTest` has the later client |
+| `corrupt` and the filler | As strict. Without the change it could miss the data |
+| The simulated CPU | **Easier on the product.** Three cases of `SealedBacklogTest` pass because the model changed, and the product did not. A real loop does serve its peers apart from its clients, but the figure of 32 is an estimate, and no test on real processes took their place |
+| `MachineNumberTest`, `SickNodeTest`, `FewSegmentsFreeTest`, `StormTest`, `FramesTest` | Stricter |
+| `LargerTopicTest` | As strict, now that the case with no owner is back, with a mark |
+| `PortTest` | As strict. `PrincipalQuotaIT` expects both metrics |
+| `SimGroup.mayPass` | **Too wide.** It excused a group from all of parents first, which is given up only for stuck sub-keys. `PassTest` and `PassSeedsTest` now excuse only their bad orders, and pass. With half of those left out, `PassSeedsTest` fails. In `billing` an outage can stick any sub-key, so 30% of its runs are still excused whole |
+| `ReleaseTest` | As strict |
+| `LingeringTest` | As strict: the range is as wide, and its top is lower |
+| `HeapBudgetTest` | Its load now follows the product's own limit, so it shows only that the limits add up. `GrowthTest` and `CapacityTest` show that they are enforced |
+| `PolledWorkerTest` | Weaker, as its entry says: 1,024 futures may be kept, where none might. The Javadoc states that bound |
+| `archives` | Sound. The mark had covered time in which there was a majority |
+| `CommandLineIT`, `KafkaBadInputIT` | As strict |
+| `runbook.sh vouch` | A harder fault. A vouch for one node beside a running one is no longer tried in this script |
+
+These had no entry:
+
+| change | verdict |
+| --- | --- |
+| `FullBufferTest`, `GreedyOwnerTest`, `LargeSendCopiesTest` and `ReliefTest` lost marks | Stricter |
+| `SheddingTest` gives each load a latest delay, equal to its highest | As strict |
+| `ArchiveIT` waits until a frozen process has stopped | As strict |
+| `DependenciesTest` allows the three new modules, and confines the AWS SDK | As strict for the cores |
+| `sim crowd` draws one of its sales for each message, and calls the key `sale0` | The load is the same, but a seed with a sale no longer gives the run that it did |
+| `ExpectedFailureTest` turns off JUnit 6's quotes in names | As strict. Marks match arguments, and not names |
+
+The reader added the check's timetable `operated`. It takes the time at a quota off the 5 s, as [the manual](../docs/security.md#quotas) does. No other timetable changed.
