@@ -34,7 +34,7 @@ if an operator passes `--stopped`, or if a later process of B's has joined. A po
 A copy of a *running* machine, memory and all, goes unnoticed, as it did before.
 
 ## Why it is not in the product
-A second reader, a model, attacked it on real processes with [attacks.py](trials/memo/attacks.py).
+A second reader, a model, attacked it on real processes with [attacks.py](trials/memo/test/attacks.py).
 
 | case | what happens | in the patch |
 | --- | --- | --- |

@@ -66,7 +66,8 @@ public final class GroupHistory {
     int index = firstDeliveries.size();
     Span span = new Span(index, mayBePassed.test(delivery) ? -1 : index);
     if (delivery.lane() != Delivery.REPLAYED) { // A dead letter is an exception to promise 3.
-      spans.merge(delivery.lane(), span, (old, now) -> new Span(old.first, Math.max(old.last, now.last)));
+      spans.merge(
+          delivery.lane(), span, (old, now) -> new Span(old.first, Math.max(old.last, now.last)));
     }
     firstDeliveries.add(sent);
   }
