@@ -48,6 +48,29 @@ final class FoldersOf6f46935 {
   public static void main(String[] args) throws Exception {
     write("tail", "64MiB");
     write("checkpoints", "1KiB");
+    writeMoving();
+  }
+
+  /** Four nodes are killed as node 4 is drained. Check that a log was left with two voters. */
+  private static void writeMoving() throws Exception {
+    Path folder = Files.createTempDirectory("sample-folders");
+    Launch launch = Launch.DEFAULT.withFirstPort(6_401);
+    try (LocalCluster cluster = LocalCluster.found(folder, 4, launch)) {
+      connect(cluster);
+      admin.createTopic("payments", 8, FOR_EVER);
+      send("payments", 60);
+      admin.drainNode(4, true);
+      int turn = 0;
+      while (!Files.readString(cluster.node(1 + turn % 4).log()).contains("repair step REMOVE")) {
+        turn++;
+      }
+      Thread.sleep(10);
+      cluster.kill();
+      braid.close();
+      Path archive = Path.of("6f46935-moving.tar.gz").toAbsolutePath();
+      run(folder, "tar -czf " + archive + " --owner=0 --group=0 node-?/data");
+    }
+    run(folder.getParent(), "rm -r " + folder.getFileName());
   }
 
   private static void write(String name, String segmentBytes) throws Exception {

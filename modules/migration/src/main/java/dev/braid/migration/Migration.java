@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
  * A finished migration of a stopped cluster of 6f46935. See docs/upgrades.md.
@@ -34,11 +34,13 @@ public record Migration(List<String> folders, int topics, int groups, long messa
         throw new IllegalStateException(
             "a node knows of changes that the controller's folders lack" + OldLog.REMEDY);
       }
-      new NewLog(controller, folders).writeController(directory);
+      IntFunction<NewLog> newLog =
+          id -> new NewLog(cluster.log(id), cluster.newMembers(id, old.wanted.get(id)), folders);
+      newLog.apply(Ids.CONTROLLER_LOG).writeController(directory);
       long messages = 0;
       for (int log : old.formed) {
         if (log != Ids.CONTROLLER_LOG) {
-          messages += new NewLog(cluster.log(log), folders).writeLanes(old.topics);
+          messages += newLog.apply(log).writeLanes(old.topics);
         }
       }
       for (int node : cluster.nodes.keySet()) {
@@ -57,18 +59,17 @@ public record Migration(List<String> folders, int topics, int groups, long messa
     }
   }
 
-  /** A move that was under way is called off. The controller will begin it again. */
+  /** A move that was under way goes on. */
   private static LogInfo describe(int log, OldDirectory directory, OldCluster cluster) {
     List<ReplicaId> wanted = directory.wanted.get(log);
     if (!directory.formed.contains(log)) {
       return LogInfo.founding(log, wanted);
     }
     OldReplica latest = cluster.log(log).latest();
-    List<ReplicaId> voters = latest.members.voters();
-    boolean isSettled = Set.copyOf(wanted).equals(Set.copyOf(voters));
+    List<ReplicaId> voters = cluster.newMembers(log, wanted).voters();
     return new LogInfo(
         log,
-        isSettled ? wanted : voters,
+        wanted,
         voters,
         latest.members.index(),
         voters.getFirst().node(),

@@ -1,5 +1,6 @@
 package dev.braid.migration;
 
+import dev.braid.log.Members;
 import dev.braid.broker.lane.IndexFile;
 import dev.braid.log.Segment;
 import dev.braid.protocol.codec.ByteWriter;
@@ -16,10 +17,12 @@ import java.util.Map;
  */
 final class NewLog {
   private final OldLog old;
+  private final Members members;
   private final NewFolders folders;
   private final List<Segment> segments = new ArrayList<>();
 
-  NewLog(OldLog old, NewFolders folders) {
+  NewLog(OldLog old, Members members, NewFolders folders) {
+    this.members = members;
     this.old = old;
     this.folders = folders;
   }
@@ -115,13 +118,13 @@ final class NewLog {
     OldReplica latest = old.latest();
     var checkpoint =
         new Format2.Checkpoint(
-            latest.last, latest.lastSegment + 1, latest.members, segments, state);
+            latest.last, latest.lastSegment + 1, members, segments, state);
     write("checkpoint", Format2.smallFile(Format2.Checkpoint.class, checkpoint));
     write("term", Format2.smallFile(Integer.class, latest.last.term()));
   }
 
   private void write(String file, byte[] bytes) throws IOException {
-    for (ReplicaId voter : old.latest().members.voters()) {
+    for (ReplicaId voter : members.voters()) {
       folders.write(
           voter.node(), Path.of("log-" + old.latest().log + "-" + voter.generation(), file), bytes);
     }

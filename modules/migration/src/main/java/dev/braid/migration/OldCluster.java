@@ -1,5 +1,6 @@
 package dev.braid.migration;
 
+import dev.braid.log.Members;
 import dev.braid.protocol.model.ReplicaId;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -81,13 +82,32 @@ final class OldCluster implements AutoCloseable {
 
   OldLog log(int id) {
     OldLog log = OldLog.of(id, replicas.stream().filter(it -> it.log == id).toList());
-    for (ReplicaId voter : log.latest().members.voters()) {
+    requireFolders(id, log.latest().members.voters());
+    return log;
+  }
+
+  /**
+   * 6f46935 removed a voter before it promoted the next, and no later release can go on from
+   * between the two. Every new voter gets the whole log, so the newcomer can vote at once.
+   */
+  Members newMembers(int log, List<ReplicaId> wanted) {
+    Members old = log(log).latest().members;
+    if (old.voters().size() >= wanted.size()) {
+      return old;
+    }
+    List<ReplicaId> voters =
+        Stream.concat(old.voters().stream(), wanted.stream()).distinct().limit(wanted.size()).toList();
+    requireFolders(log, voters);
+    return new Members(old.index(), voters, List.of());
+  }
+
+  private void requireFolders(int log, List<ReplicaId> voters) {
+    for (ReplicaId voter : voters) {
       if (!nodes.containsKey(voter.node())) {
         throw new IllegalStateException(
-            "log " + id + " is also on node " + voter.node() + OldLog.REMEDY);
+            "log " + log + " is also on node " + voter.node() + OldLog.REMEDY);
       }
     }
-    return log;
   }
 
   @Override

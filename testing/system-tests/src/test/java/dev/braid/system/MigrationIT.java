@@ -7,6 +7,7 @@ import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
 import java.nio.channels.FileChannel;
@@ -40,11 +41,7 @@ class MigrationIT {
     assertThat(braid.text(ALL)).contains("2 topics, 3 groups", "new/node-3");
     assertThat(digestOf("node-?")).isEqualTo(before);
 
-    SampleFolders.run(
-        folder.resolve("new"), "tar -czf ../new.tar.gz --transform 's,^node-.,&/data,' node-?");
-    cluster.startOn(
-        folder.resolve("new.tar.gz"),
-        Map.of("segment-bytes", "1KiB", "merge-quiet-millis", "3600000"));
+    startMigrated(3);
     ClusterView view = cluster.admin.cluster();
     assertThat(view.topics()).extracting(TopicInfo::name).containsExactly("clicks", "payments");
     assertThat(view.seals()).extracting(Seal::kind).contains(Seal.Kind.SPLIT, Seal.Kind.MERGE);
@@ -58,6 +55,32 @@ class MigrationIT {
                 .map(it -> SampleFolders.describe(group, it))
                 .containsExactlyInAnyOrderElementsOf(lines));
     assertThatItGoesOn(view, owed.get("payments/new").size());
+  }
+
+  @Test
+  void aMoveThatWasCutShortEndsWithThreeVoters() throws Exception {
+    unpack("moving");
+    braid.succeed(ALL + " node-4/data", "");
+    startMigrated(4);
+    Wait.until(
+        () ->
+            assertThat(cluster.admin.cluster().logs())
+                .allSatisfy(
+                    log ->
+                        assertThat(log.voters())
+                            .map(ReplicaId::node)
+                            .containsExactlyInAnyOrder(1, 2, 3)));
+    cluster.awaitHealthy();
+    assertThat(OldFoldersIT.read(cluster, "payments/new", 60)).hasSize(60);
+  }
+
+  private void startMigrated(int nodes) throws Exception {
+    SampleFolders.run(
+        folder.resolve("new"), "tar -czf ../new.tar.gz --transform 's,^node-.,&/data,' node-?");
+    cluster.startOn(
+        folder.resolve("new.tar.gz"),
+        nodes,
+        Map.of("segment-bytes", "1KiB", "merge-quiet-millis", "3600000"));
   }
 
   private void assertThatItGoesOn(ClusterView view, int oldPayments) {

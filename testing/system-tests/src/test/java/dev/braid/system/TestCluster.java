@@ -53,7 +53,11 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
 
   /** On the three data folders in an archive. Returns where it was unpacked. */
   Path startOn(Path archive, Map<String, String> settings) throws Exception {
-    processes = LocalCluster.found(folder, 3, Launch.DEFAULT.withSettings(settings));
+    return startOn(archive, 3, settings);
+  }
+
+  Path startOn(Path archive, int nodes, Map<String, String> settings) throws Exception {
+    processes = LocalCluster.found(folder, nodes, Launch.DEFAULT.withSettings(settings));
     processes.kill();
     processes.nodes().forEach(LocalNode::wipe);
     Files.copy(archive, folder.resolve("old.tar.gz"));
