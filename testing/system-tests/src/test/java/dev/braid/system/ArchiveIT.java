@@ -129,6 +129,7 @@ class ArchiveIT {
     cluster.admin.ensureGroup("pay", "audit", GroupSettings.DEFAULT.withStrict(false));
     cluster.admin.ensureGroup("pay", "ledger", GroupSettings.DEFAULT);
     cluster.admin.limitGroup("pay", "audit", Optional.of(Duration.ofDays(3)));
+    cluster.admin.passStuck("pay", "audit", true);
     cluster.admin.setDeadLetters("pay", "ledger", "letters", DeadLetterPolicy.MANUAL);
     startCopier(1);
     send();
@@ -162,6 +163,8 @@ class ArchiveIT {
     assertThat(second.snapshot().topic("pay").settings()).isEqualTo(settings);
     GroupInfo audit = second.snapshot().group("pay", "audit");
     assertThat(audit.settings().strict()).isFalse();
+    assertThat(audit.passesStuck()).isTrue();
+    assertThat(second.snapshot().group("pay", "ledger").passesStuck()).isFalse();
     assertThat(audit.hold().maxLagMillis()).isEqualTo(Duration.ofDays(3).toMillis());
     assertThat(lagOf(second, "ledger").deadLetters()).contains("letters");
     // The ledger is owed all of its parked order, so the slower group gets that again.
@@ -192,6 +195,25 @@ class ArchiveIT {
     Wait.until(() -> assertThat(copier.isAlive()).isFalse());
     assertThat(release.fail(1, "archive run pay", "")).contains("sought or deleted");
     assertThat(read("pay --offline")).isEmpty();
+  }
+
+  @Test
+  void noReadSkipsWhatExpiredBeforeAnArchiveBeganOrAfterItEnded() throws IOException {
+    release = new Release(folder);
+    cluster.start(1, Map.of());
+    release.environment.put("BRAID_SEEDS", cluster.seeds());
+    cluster.admin.createTopic("pay", 1, BRIEF);
+    String read = "read pay --archive braid-archive";
+    release.succeed("read pay --bookmark place", "");
+    send();
+    awaitTrimmed();
+    startCopier(1);
+    assertThat(release.fail(1, read + " --bookmark place", "")).contains("may have expired");
+    release.succeed(read, "");
+
+    stopCopiers();
+    cluster.admin.deleteGroup("pay", lag().name());
+    assertThat(release.fail(1, read, "")).contains("has ended");
   }
 
   @Test

@@ -10,9 +10,12 @@ import dev.braid.history.Query;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.view.Trace;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +62,26 @@ class ReadIT {
     assertThat(release.fail(1, read + " --bookmark braid", "")).contains("not a bookmark");
     assertThat(release.text("read pay --seeds " + cluster.seeds()).lines()).hasSize(40_007);
     assertThat(cluster.admin.cluster().groups()).isEmpty();
+    assertNoTimeAfterItsStartIsClaimed(release);
+  }
+
+  /** A full pipe holds the read up until its end has passed. */
+  private void assertNoTimeAfterItsStartIsClaimed(Release release) throws IOException {
+    Instant end = Instant.ofEpochSecond(Instant.now().getEpochSecond() + 5);
+    String read = "read pay --to " + end + " --seeds " + cluster.seeds();
+    Path summary = folder.resolve("summary");
+    Process slow = release.command(read).redirectError(summary.toFile()).start();
+    long printed;
+    try (BufferedReader lines = slow.inputReader()) {
+      assertThat(lines.readLine()).isNotNull();
+      send("order", 7, 8);
+      Wait.until(() -> assertThat(Instant.now()).isAfter(end));
+      printed = 1 + lines.lines().count();
+    }
+    assertThat(slow.onExit().join().exitValue()).isZero();
+    if (!Files.readString(summary).contains("until this read began")) {
+      assertThat(release.text(read).lines().count()).isEqualTo(printed);
+    }
   }
 
   @Test

@@ -34,6 +34,7 @@ public record TopicState(
       int id,
       String name,
       boolean strict,
+      boolean passesStuck,
       RetentionHold hold,
       Optional<DeadLetters> deadLetters,
       List<Offsets.Row> handled,

@@ -67,6 +67,11 @@ public final class ArchiveReader {
     boolean isNew = bookmark.bindTo(start.identity().clusterId(), start.identity().topic());
     if (isNew) {
       bookmark.noteDropped(Math.max(start.droppedMillis(), expired.newestMillis()));
+    } else if (start.droppedMillis() > bookmark.droppedMillis()
+        && start.droppedMillis() >= bookmark.query().fromMillis()) {
+      throw new IllegalArgumentException(
+          "the bookmark was made without the archive, and its next messages may have expired"
+              + " before that began: go on with --archive '', or use a new bookmark");
     }
     if (bookmark.manifest() < expired.manifests()) {
       if (!isNew && expired.newestMillis() >= bookmark.query().fromMillis()) {

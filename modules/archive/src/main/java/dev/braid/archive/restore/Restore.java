@@ -86,6 +86,9 @@ public final class Restore {
       group
           .deadLetters()
           .ifPresent(it -> admin.setDeadLetters(draft, group.name(), it.topic(), it.attempts()));
+      if (group.passesStuck()) {
+        admin.passStuck(draft, group.name(), true);
+      }
       if (group.hold().isLimited()) {
         admin.limitGroup(
             draft, group.name(), Optional.of(Duration.ofMillis(group.hold().maxLagMillis())));

@@ -154,6 +154,7 @@ final class Observation {
         group.id(),
         group.name(),
         group.settings().strict(),
+        group.passesStuck(),
         group.hold(),
         group
             .deadLetters()

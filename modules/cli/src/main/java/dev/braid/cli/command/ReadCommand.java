@@ -2,6 +2,9 @@ package dev.braid.cli.command;
 
 import dev.braid.archive.format.Archive;
 import dev.braid.archive.format.Identity;
+import dev.braid.archive.format.Manifest;
+import dev.braid.client.Admin;
+import dev.braid.protocol.model.ClusterView;
 import dev.braid.archive.read.ArchiveReader;
 import dev.braid.history.Bookmark;
 import dev.braid.history.LiveLanes;
@@ -83,6 +86,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   @Mixin StoreOptions store;
   @Mixin ClusterOptions cluster;
 
+  private long beganMillis;
   private Optional<BookmarkFile> file;
   private Bookmark bookmark;
   private MessageLines lines;
@@ -99,6 +103,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
       throw new IllegalArgumentException("--count must be 1 or more");
     }
     long now = System.currentTimeMillis();
+    beganMillis = now;
     var fresh =
         new Bookmark(new Query(key, subKey, Units.parseTime(from, now), Units.parseTime(to, now)));
     file = bookmarkPath.map(path -> new BookmarkFile(path, options()));
@@ -127,7 +132,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     return cluster.ask(
         admin -> {
           LiveLanes lanes = new LiveLanes(admin, topic, bookmark.query());
-          return (!store.isGiven() || store.use(topic, archive -> readBefore(lanes, archive)))
+          return (!store.isGiven() || store.use(topic, archive -> readBefore(admin, lanes, archive)))
               && LiveReader.read(lanes, bookmark, this);
         });
   }
@@ -137,15 +142,26 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     return ArchiveReader.read(archive, bookmark, this);
   }
 
-  private boolean readBefore(LiveLanes lanes, Archive archive) {
-    Identity identity = archive.newest().start().identity();
+  private boolean readBefore(Admin admin, LiveLanes lanes, Archive archive) {
+    Manifest.Start start = archive.newest().start();
+    Identity identity = start.identity();
     if (identity.clusterId() != lanes.clusterId() || identity.topic() != lanes.topic().id()) {
       throw new IllegalArgumentException(
           archive
               + " is of another cluster, or of an earlier topic of this name: read it with"
               + " --offline");
+    } else if (!retainsFor(start, admin.cachedCluster()) && !retainsFor(start, admin.cluster())) {
+      throw new IllegalArgumentException(
+          archive
+              + " has ended, and later messages may have expired: read it with --offline, and the"
+              + " cluster with --archive ''");
     }
     return ArchiveReader.read(archive, bookmark, this);
+  }
+
+  private static boolean retainsFor(Manifest.Start archive, ClusterView view) {
+    return view.groups().stream()
+        .anyMatch(it -> it.id() == archive.copiersGroup() && !it.hold().overtaken());
   }
 
   /** As they were given: an age stands for the time that it meant in the first run. */
@@ -235,8 +251,8 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     cluster.note(summary, text + (expired ? " Earlier messages may have expired." : ""));
   }
 
-  private static String time(long millis) {
-    return millis == 0 || millis > System.currentTimeMillis()
+  private String time(long millis) {
+    return millis == 0 || millis > beganMillis
         ? null
         : Instant.ofEpochMilli(millis).toString();
   }
