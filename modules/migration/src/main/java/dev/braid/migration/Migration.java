@@ -68,11 +68,6 @@ public record Migration(List<String> folders, int topics, int groups, long messa
     OldReplica latest = cluster.log(log).latest();
     List<ReplicaId> voters = cluster.newMembers(log, wanted).voters();
     return new LogInfo(
-        log,
-        wanted,
-        voters,
-        latest.members.index(),
-        voters.getFirst().node(),
-        latest.last.term());
+        log, wanted, voters, latest.members.index(), voters.getFirst().node(), latest.last.term());
   }
 }

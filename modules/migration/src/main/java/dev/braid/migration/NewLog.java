@@ -1,7 +1,7 @@
 package dev.braid.migration;
 
-import dev.braid.log.Members;
 import dev.braid.broker.lane.IndexFile;
+import dev.braid.log.Members;
 import dev.braid.log.Segment;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
@@ -117,8 +117,7 @@ final class NewLog {
   private void finish(byte[] state) throws IOException {
     OldReplica latest = old.latest();
     var checkpoint =
-        new Format2.Checkpoint(
-            latest.last, latest.lastSegment + 1, members, segments, state);
+        new Format2.Checkpoint(latest.last, latest.lastSegment + 1, members, segments, state);
     write("checkpoint", Format2.smallFile(Format2.Checkpoint.class, checkpoint));
     write("term", Format2.smallFile(Integer.class, latest.last.term()));
   }

@@ -96,7 +96,10 @@ final class OldCluster implements AutoCloseable {
       return old;
     }
     List<ReplicaId> voters =
-        Stream.concat(old.voters().stream(), wanted.stream()).distinct().limit(wanted.size()).toList();
+        Stream.concat(old.voters().stream(), wanted.stream())
+            .distinct()
+            .limit(wanted.size())
+            .toList();
     requireFolders(log, voters);
     return new Members(old.index(), voters, List.of());
   }

@@ -3,14 +3,14 @@ package dev.braid.cli.command;
 import dev.braid.archive.format.Archive;
 import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.Manifest;
-import dev.braid.client.Admin;
-import dev.braid.protocol.model.ClusterView;
 import dev.braid.archive.read.ArchiveReader;
+import dev.braid.client.Admin;
 import dev.braid.history.Bookmark;
 import dev.braid.history.LiveLanes;
 import dev.braid.history.LiveReader;
 import dev.braid.history.Query;
 import dev.braid.history.Receiver;
+import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.port.Clock;
 import dev.braid.view.Units;
@@ -132,7 +132,8 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     return cluster.ask(
         admin -> {
           LiveLanes lanes = new LiveLanes(admin, topic, bookmark.query());
-          return (!store.isGiven() || store.use(topic, archive -> readBefore(admin, lanes, archive)))
+          return (!store.isGiven()
+                  || store.use(topic, archive -> readBefore(admin, lanes, archive)))
               && LiveReader.read(lanes, bookmark, this);
         });
   }
@@ -252,8 +253,6 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   }
 
   private String time(long millis) {
-    return millis == 0 || millis > beganMillis
-        ? null
-        : Instant.ofEpochMilli(millis).toString();
+    return millis == 0 || millis > beganMillis ? null : Instant.ofEpochMilli(millis).toString();
   }
 }
