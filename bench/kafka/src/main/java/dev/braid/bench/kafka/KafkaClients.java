@@ -31,17 +31,28 @@ final class KafkaClients implements Clients {
   /** Below this rate for each producer, lingering gathers nothing and only adds to the wait. */
   private static final int LINGER_FROM_RATE = 250;
 
+  /** From this rate, a producer fills its requests without a long linger. */
+  private static final int LARGE_PRODUCER_RATE = 10_000;
+
+  /** For all producers together, so that a few large ones also outlast a failover. */
+  private static final long BUFFER_BYTES = 4L << 30;
+
   private final Endpoint endpoint;
   private final boolean salts;
   private final int partitions;
   private final int lingerMillis;
+  private final int batchBytes;
+  private final long bufferBytes;
 
   KafkaClients(Workload workload, Endpoint endpoint, boolean salts) {
     this.endpoint = endpoint;
     this.salts = salts;
     this.partitions = workload.cluster().lanes();
-    this.lingerMillis =
-        workload.peakRate() / workload.producers().count() < LINGER_FROM_RATE ? 0 : salts ? 28 : 5;
+    double rate = workload.peakRate() / workload.producers().count();
+    boolean large = rate >= LARGE_PRODUCER_RATE;
+    this.lingerMillis = rate < LINGER_FROM_RATE ? 0 : large ? 4 : salts ? 28 : 5;
+    this.batchBytes = (salts ? 8 << 10 : 64 << 10) * (large ? 4 : 1);
+    this.bufferBytes = Math.max(32 << 20, BUFFER_BYTES / workload.producers().count());
   }
 
   private Map<String, Object> settings(String party, Map<String, Object> own) {
@@ -57,7 +68,7 @@ final class KafkaClients implements Clients {
             "receive.buffer.bytes",
             -1));
     all.putAll(own);
-    all.putAll(Overrides.of(party));
+    all.putAll(KafkaTarget.OVERRIDES.of(party));
     return all;
   }
 
@@ -88,7 +99,9 @@ final class KafkaClients implements Clients {
                     "linger.ms",
                     lingerMillis,
                     "batch.size",
-                    salts ? 8 << 10 : 64 << 10,
+                    batchBytes,
+                    "buffer.memory",
+                    bufferBytes,
                     "max.request.size",
                     2 << 20,
                     "max.block.ms",
@@ -215,9 +228,7 @@ final class KafkaClients implements Clients {
                   record.offset(),
                   Clients.fingerprint(record.partition(), record.offset())));
         }
-        for (int from = 0; from < polled.size(); from += batch) {
-          sink.handle(polled.subList(from, Math.min(polled.size(), from + batch)));
-        }
+        sink.handleInBatches(polled, batch);
       }
       // Kafka's client cannot be made to crash. This leaves the group at once, which flatters it.
       consumer.close(CloseOptions.timeout(Duration.ZERO));

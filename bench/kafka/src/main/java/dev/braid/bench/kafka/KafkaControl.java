@@ -4,11 +4,11 @@ import dev.braid.bench.driver.Control;
 import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.driver.Snapshot;
 import dev.braid.bench.driver.Target;
+import dev.braid.bench.driver.peer.Forming;
 import dev.braid.bench.history.Lineage;
 import dev.braid.bench.history.Lineage.Lane;
 import dev.braid.bench.history.Positions;
 import dev.braid.bench.history.Span;
-import dev.braid.bench.history.Time;
 import dev.braid.bench.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaFuture;
@@ -28,8 +27,6 @@ import org.apache.kafka.common.TopicPartitionInfo;
 
 /** Shows a Kafka topic as lanes that never split, each on a log of its own. */
 final class KafkaControl implements Control {
-  private static final long FORMING = 180 * Time.SECOND;
-
   private final Admin admin;
   private final boolean syncs;
   private List<String> groups = List.of();
@@ -56,7 +53,7 @@ final class KafkaControl implements Control {
   public void prepare(Workload workload) {
     int brokers = workload.cluster().brokers();
     groups = workload.groups().stream().map(Workload.Group::name).toList();
-    await(() -> get(admin.describeCluster().nodes()).size() >= brokers);
+    Forming.await(() -> get(admin.describeCluster().nodes()).size() >= brokers);
     Map<String, String> settings =
         new HashMap<>(Map.of("min.insync.replicas", brokers < 3 ? "1" : "2"));
     if (syncs) {
@@ -74,23 +71,7 @@ final class KafkaControl implements Control {
                             Target.TOPIC, workload.cluster().lanes(), (short) Math.min(3, brokers))
                         .configs(settings)))
             .all());
-    await(() -> observe().whole());
-  }
-
-  private static void await(BooleanSupplier condition) {
-    CompletionException failure = null;
-    for (long until = System.nanoTime() + FORMING;
-        System.nanoTime() < until;
-        Time.sleep(200 * Time.MILLISECOND)) {
-      try {
-        if (condition.getAsBoolean()) {
-          return;
-        }
-      } catch (CompletionException notYet) {
-        failure = notYet;
-      }
-    }
-    throw new IllegalStateException("the cluster did not form", failure);
+    Forming.await(() -> observe().whole());
   }
 
   private static <T> T get(KafkaFuture<T> future) {

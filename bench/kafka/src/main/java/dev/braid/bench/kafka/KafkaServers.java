@@ -3,9 +3,9 @@ package dev.braid.bench.kafka;
 import dev.braid.bench.driver.Endpoint;
 import dev.braid.bench.driver.JvmFlags;
 import dev.braid.bench.driver.Servers;
+import dev.braid.bench.driver.peer.Addresses;
 import dev.braid.bench.workload.Workload;
 import dev.braid.protocol.model.Identities;
-import dev.braid.server.local.Ports;
 import dev.braid.server.security.Authority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,8 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
@@ -29,7 +27,7 @@ final class KafkaServers implements Servers {
       """;
 
   private final String clusterId = Uuid.randomUuid().toString();
-  private final Map<String, Integer> ports = new ConcurrentHashMap<>();
+  private final Addresses addresses = new Addresses();
   private final Workload.Layout layout;
   private final Path folder;
   private final boolean syncs;
@@ -42,19 +40,10 @@ final class KafkaServers implements Servers {
     this.controllers = Math.min(3, layout.brokers());
   }
 
-  private String address(String listener, int node) {
-    return "127.0.0.1:" + ports.computeIfAbsent(listener + node, _ -> Ports.reserve());
-  }
-
   @Override
   public Endpoint endpoint() {
-    return new Endpoint(seeds(), Endpoint.authorityFor(layout, folder));
-  }
-
-  private String seeds() {
-    return IntStream.rangeClosed(1, layout.brokers())
-        .mapToObj(node -> address("broker", node))
-        .collect(Collectors.joining(","));
+    return new Endpoint(
+        addresses.ofFirst(layout.brokers(), "broker"), Endpoint.authorityFor(layout, folder));
   }
 
   @Override
@@ -70,7 +59,7 @@ final class KafkaServers implements Servers {
               folder.resolve("node-" + node + ".properties"),
               settings(node)
                   + endpoint().issuer().map(it -> tls(it, node)).orElse("")
-                  + overrides());
+                  + KafkaTarget.OVERRIDES.lines("broker"));
       List<String> arguments = JvmFlags.of(JVM_FLAGS, "NODE_JAVA_OPTS");
       Collections.addAll(arguments, KafkaNode.class.getName(), settings.toString(), clusterId);
       return arguments;
@@ -96,12 +85,6 @@ final class KafkaServers implements Servers {
             (name, value) ->
                 text.append('\n').append(name).append('=').append(value.replace("\n", "\\n")));
     return text.append('\n').toString();
-  }
-
-  private static String overrides() {
-    return Overrides.of("broker").entrySet().stream()
-        .map(setting -> setting + "\n")
-        .collect(Collectors.joining());
   }
 
   private String settings(int node) {
@@ -141,10 +124,10 @@ final class KafkaServers implements Servers {
         .formatted(
             node,
             controls ? "broker,controller" : "broker",
-            address("broker", node)
-                + (controls ? ",CONTROLLER://" + address("controller", node) : ""),
+            addresses.of("broker", node)
+                + (controls ? ",CONTROLLER://" + addresses.of("controller", node) : ""),
             IntStream.rangeClosed(1, controllers)
-                .mapToObj(voter -> voter + "@" + address("controller", voter))
+                .mapToObj(voter -> voter + "@" + addresses.of("controller", voter))
                 .collect(Collectors.joining(",")),
             layout.zoneOf(node),
             disk(node),

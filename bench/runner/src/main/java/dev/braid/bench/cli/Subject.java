@@ -14,7 +14,8 @@ final class Subject {
   @Option(
       names = "--target",
       defaultValue = "braid",
-      description = "braid (the default), kafka, kafka-salted or kafka-salted-fsync.")
+      description =
+          "braid (the default), kafka, kafka-salted, kafka-salted-fsync, pulsar or pulsar-salted.")
   String target;
 
   @Option(names = "--seed", paramLabel = "N", description = "Use this seed instead of the file's.")

@@ -59,6 +59,13 @@ public interface Clients {
   interface Sink {
     /** One call, which blocks for as long as the workload says. */
     void handle(List<Received> batch);
+
+    /** As many calls as it takes, with at most {@code most} messages in each. */
+    default void handleInBatches(List<Received> polled, int most) {
+      for (int from = 0; from < polled.size(); from += most) {
+        handle(polled.subList(from, Math.min(polled.size(), from + most)));
+      }
+    }
   }
 
   /** A delivered message. {@code id} is a {@link #fingerprint}. */

@@ -3,7 +3,7 @@ package dev.braid.bench.driver;
 import dev.braid.bench.workload.WorkloadException;
 import java.util.ServiceLoader;
 
-/** Finds targets by name. Kafka's come with the module {@code bench-kafka}. */
+/** Finds targets by name. Each peer's come with a module of its own. */
 public final class Targets {
   private Targets() {}
 
@@ -17,7 +17,7 @@ public final class Targets {
                 new WorkloadException(
                     "no target is named '"
                         + name
-                        + "'; there are braid and, with bench-kafka on the class path, kafka,"
-                        + " kafka-salted and kafka-salted-fsync"));
+                        + "'; there are braid, kafka, kafka-salted, kafka-salted-fsync,"
+                        + " pulsar and pulsar-salted. A peer needs its module on the class path"));
   }
 }
