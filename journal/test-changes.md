@@ -1164,3 +1164,4 @@ These had no entry:
 | `ExpectedFailureTest` turns off JUnit 6's quotes in names | As strict. Marks match arguments, and not names |
 
 The reader added the check's timetable `operated`. It takes the time at a quota off the 5 s, as [the manual](../docs/security.md#quotas) does. No other timetable changed.
+Its first run broke O3, because it expected an audit line for a second quota within a minute, and the manual promises only one. It now requires that no send passes that quota, which is stricter. It also excuses less time. Nobody else has checked this yet.
