@@ -282,4 +282,10 @@ final class SimConnection implements Connection {
   boolean leadsTo(Machine machine) {
     return remote == machine;
   }
+
+  /** Audit lines show it, and faults follow lines, so it must be the same in every run. */
+  @Override
+  public String toString() {
+    return String.valueOf(remote);
+  }
 }
