@@ -21,3 +21,32 @@ The same goes for Kafka's larger batches and buffers for large producers. Their 
 Pulsar gives a worker a child segment once a poll has found the parent drained. The first poll comes after 2 s, later ones back off, and no setting changes that
 (`SubscriptionCoordinator.DEFAULT_DRAIN_INITIAL_DELAY`). In a small sale, four splits made lane-mates' worst second 4.4 s, against about 40 ms before the first.
 So splits are on only where they can help: keyed by merchant, with a surge. `BENCH_PULSAR=broker:scalableTopicAutoScaleEnabled=false` gives the other side of that.
+
+## Small runs
+These show that each target can run each workload. **They say nothing of speed:** they shared four cores of a busy machine, and all but those marked * had small heaps and only the C1 compiler.
+Each is one run, on seed 1.
+
+| copy of | nodes, lanes, producers | messages a second | target | checker | worst second, ms | broker CPU s a million |
+| --- | --- | --- | --- | --- | ---: | ---: |
+| `flash-sale` | 3, 8, 20 | 1,000 and 14,000 | `pulsar` | 68 `changed_id` | 4,391 | 224 |
+| | | | `pulsar-salted` | safe | 110 | 267 |
+| | | | `kafka`, one producer | safe | 85 | 180 |
+| | | | `kafka-salted-fsync` | safe | 457 | 215 |
+| `failover-at-peak` | 5, 10, 10 | 500 and 2,000 | `pulsar` | 16 `changed_id` | 2,146 | 1,070 |
+| | | | `pulsar-salted` | 4 `changed_id` | 2,310 | 1,235 |
+| | | | `kafka` | safe | 5,702 | 853 |
+| | | | `kafka-salted` | safe | 4,456 | 1,119 |
+| | 9, 60, 200 | 600 and 1,000 | `pulsar-salted` | 702 `changed_id` | 4,882 | 1,718 |
+| `bulk` | 3, 6, 12 | 12,000 | `braid` * | safe | 38 | 124 |
+| | | | `pulsar` | safe | 38 | 215 |
+| | | | `pulsar-salted` * | safe | 116 | 258 |
+| | | | `kafka` | safe | 47 | 194 |
+| | | | `kafka-salted`, one producer * | safe | 77 | 245 |
+
+- **Pulsar's `changed_id` is its answer to a retry.** The histories of three of those four runs were kept. In all 774 cases the acknowledgement had ledger -1 and entry -1.
+  Nothing was lost, stored twice or reordered. The checker was left as strict as it is, and `bench/compare` prints violations by kind.
+- **A node that is starting stops if it loses ZooKeeper.** That happened once, in the five-node salted run, when a ZooKeeper node was paused while another was still starting. The runner restarted it, and reported a problem.
+- **A wrong guess:** that Pulsar's jars log nothing without a configuration. One brings its own, which logs every request, and the first run had it. The module now has a `log4j2.properties`.
+
+## What is left
+No peer has run at full rate on this code. Try first what is likeliest to help them: 12 or 48 producers, other lingers, and for Pulsar `bookie:journalSyncData=false`, which is what `kafka-salted` promises.
