@@ -17,10 +17,16 @@ The `Fence` keeps a peer from the logs until this node's directory has the peer'
 
 The node also takes the news of a peer that itself leads the controller. News of another history is judged as before, and so is that of a node which only passes its copy on.
 
+## A replica that rejoins alone
+
+Seed 1102 at 04b14664 showed the same two rules waiting where there was no leader at all. An operator had vouched for a node that had missed a term. The other voters had restarted, and needed its testimony.
+
+A node now takes any peer's news once its rejoined replica has had no leader and no new term for 2 s (`Reopening`), as it does before it rejoins. An election makes it wait again.
+
 ## Cost
 
-None.
+That stop still lasts 2 s.
 
 ## Test
 
-`MissedFirstTermTest`. Five of its six cases failed.
+`MissedFirstTermTest`. Five of its six cases failed, and so did the vouched node's.

@@ -9,6 +9,9 @@ import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.World;
+import dev.braid.protocol.model.TopicSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +37,28 @@ class MissedFirstTermTest {
     world.network().heal();
 
     assertThat(world.runUntil(() -> late.broker().view().version() >= version, 3 * SECOND))
+        .isTrue();
+  }
+
+  /** No leader can come until it has testified, which it does only once it has their term. */
+  @Test
+  void aVouchedNodeThatMissedATermLetsTheOthersRejoin() {
+    SimCluster cluster = SimCluster.start(3);
+    World world = cluster.world();
+    world.runFor(2 * SECOND);
+    SimNode behind = cluster.leaderOf(Ids.CONTROLLER_LOG);
+    behind.machine().kill();
+    cluster.admin().createTopic("orders", 1, TopicSettings.DEFAULT);
+    world.runFor(SECOND / 10);
+    List<SimNode> others = cluster.nodes().stream().filter(it -> it != behind).toList();
+    others.forEach(node -> node.machine().kill());
+    behind.start();
+    cluster.admin().vouch(behind);
+    cluster.await("it has rejoined", () -> hasRejoined(behind));
+
+    others.forEach(SimNode::start);
+
+    assertThat(world.runUntil(() -> others.stream().anyMatch(it -> it.leads(Ids.CONTROLLER_LOG)), 4 * SECOND))
         .isTrue();
   }
 

@@ -51,6 +51,7 @@ public final class MetadataCache {
   private final NodeFolder folder;
   private final CatalogGate gate;
   private final Offers offers;
+  private final Reopening reopening = new Reopening();
   final SplitNews splits;
   final Founding founding;
   final OldCopyCheck oldCopies;
@@ -148,6 +149,7 @@ public final class MetadataCache {
     return !hasFollowedOwnReplica
         && metadata.version() > 0
         && node.nanos() - startedAt < LONG_LOST_NANOS
+        && !reopening.lacksAMajority(node.nanos())
         && replicas.controller().filter(Controller::hasRejoined).isPresent();
   }
 
@@ -174,6 +176,9 @@ public final class MetadataCache {
         .filter(update -> !update.forksFrom(metadata))
         .ifPresent(this::adopt);
     hasFollowedOwnReplica |= replicas.controller().filter(Controller::hasTerm).isPresent();
+    if (!hasFollowedOwnReplica) {
+      replicas.controller().ifPresent(own -> reopening.look(own, now));
+    }
     if (now >= beatAt || metadata.version() == 0) {
       beat();
     }
