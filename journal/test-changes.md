@@ -1165,3 +1165,8 @@ These had no entry:
 
 The reader added the check's timetable `operated`. It takes the time at a quota off the 5 s, as [the manual](../docs/security.md#quotas) does. No other timetable changed.
 Its first run broke O3, because it expected an audit line for a second quota within a minute, and the manual promises only one. It now requires that no send passes that quota, which is stricter. It also excuses less time. Nobody else has checked this yet.
+
+## A founder that is destroyed just after the first election
+
+Seed 2876 failed on a form of [disk-lost-at-founding](bugs/disk-lost-at-founding.md) that its page described, and the seeds did not recognise. The simulated operator now vouches there, and the seed is counted apart and checked to its end.
+The replica must be a founder in term 0 that has lost no data, and wait for just one founder, which is destroyed. The log must have had a leader, and no change of members. Nobody else has checked this yet.

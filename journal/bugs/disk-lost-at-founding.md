@@ -13,6 +13,7 @@ A founder waits for the destroyed one.
 A founder takes no part until both others have testified, like any replica that starts. If one is destroyed first, the other two wait for it. The controller founds any other log afresh, but its own founders are fixed by the seeds. Starting the lost founder again, empty and under its own ID, ends the wait.
 
 The second round of the inquiry ([readmitted-disk](readmitted-disk.md)) has made that moment a few milliseconds longer. In them, two founders of any log may also elect a leader while the third has yet to hear from one of them.
+If that one is then destroyed, the log stops until an operator vouches for the third. Seed 2876 at 04b14664 showed it, in a log that was founded for added nodes.
 
 Letting the seeds lose disks during the founding showed two more forms:
 
@@ -37,4 +38,4 @@ None yet.
 
 ## Test
 
-`SlowFoundingTest.aClusterIsFoundedThoughAFounderIsDestroyedMeanwhile` and `…OneFounderIsLateAndAnotherRestarts`, marked. The seeds count the second apart.
+`SlowFoundingTest.aClusterIsFoundedThoughAFounderIsDestroyedMeanwhile` and `…OneFounderIsLateAndAnotherRestarts`, marked. The seeds count the second apart, and also a third founder that waits for a destroyed one (`KnownStops.matchFounders`).

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.Tuning;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport.Role;
+import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.World;
-import dev.braid.protocol.model.TopicSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,7 +58,9 @@ class MissedFirstTermTest {
 
     others.forEach(SimNode::start);
 
-    assertThat(world.runUntil(() -> others.stream().anyMatch(it -> it.leads(Ids.CONTROLLER_LOG)), 4 * SECOND))
+    assertThat(
+            world.runUntil(
+                () -> others.stream().anyMatch(it -> it.leads(Ids.CONTROLLER_LOG)), 4 * SECOND))
         .isTrue();
   }
 

@@ -3,6 +3,7 @@ package dev.braid.sim.system;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.Role;
+import dev.braid.protocol.model.ReplicaId;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.fault.Nemesis;
@@ -17,6 +18,8 @@ import java.util.stream.Collectors;
 public final class KnownStops {
   /** A seed that needed an operator has a mark of this and the bug's name. */
   public static final String MARK = "stopped by ";
+
+  static final String LOST_AT_FOUNDING = "disk-lost-at-founding";
 
   private final SimCluster cluster;
   private final Restarts restarts;
@@ -59,6 +62,38 @@ public final class KnownStops {
             .filter(it -> logs.stream().anyMatch(log -> restarts.holdsBack(it, log)))
             .toList()
         : List.of();
+  }
+
+  /**
+   * The open bug disk-lost-at-founding: two founders elected a leader, and one of them was
+   * destroyed before the third had heard from it. Gives each such third; or none, unless that
+   * explains every stop.
+   */
+  List<SimNode> matchFounders() {
+    Set<Integer> logs = stopped();
+    List<SimNode> founders =
+        running().stream()
+            .filter(node -> logs.stream().anyMatch(log -> awaitsADestroyedFounder(node, log)))
+            .toList();
+    logs.removeIf(log -> founders.stream().anyMatch(node -> awaitsADestroyedFounder(node, log)));
+    return logs.isEmpty() ? founders : List.of();
+  }
+
+  private boolean awaitsADestroyedFounder(SimNode node, int log) {
+    List<Integer> founders =
+        node.broker().view().log(log).stream()
+            .filter(it -> it.membersIndex() == 0 && it.term() > 0)
+            .flatMap(it -> it.voters().stream())
+            .map(ReplicaId::node)
+            .toList();
+    List<String> waits =
+        cluster.nodes().stream()
+            .filter(it -> it.isDestroyed() && founders.contains(it.id()))
+            .map(it -> "restarted, and waits to hear from nodes [" + it.id() + "]")
+            .toList();
+    return founders.contains(node.id())
+        && node.broker().report().replicas().stream()
+            .anyMatch(it -> it.log() == log && it.term() == 0 && waits.contains(it.detail()));
   }
 
   /**

@@ -191,8 +191,13 @@ public final class Operator {
       }
     }
     List<SimNode> heldBack = lostOne ? stops.match() : List.of();
+    String bug = Restarts.BUG;
+    if (lostOne && heldBack.isEmpty()) {
+      heldBack = stops.matchFounders();
+      bug = KnownStops.LOST_AT_FOUNDING;
+    }
     if (!heldBack.isEmpty()) {
-      knownBugs = Set.of(Restarts.BUG);
+      knownBugs = Set.of(bug);
       // The seed is counted apart, and goes on so that its safety is still checked.
       world.say("stopped by " + knownBugs);
       vouchAndRepeatIfFenced(heldBack, left);

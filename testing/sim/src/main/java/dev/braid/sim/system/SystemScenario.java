@@ -108,7 +108,7 @@ public final class SystemScenario implements Target {
   private Map<String, Long> play() {
     found();
     if (!founded) {
-      return Map.of(KnownStops.MARK + "disk-lost-at-founding", 1L); // Nothing has been sent.
+      return Map.of(KnownStops.MARK + KnownStops.LOST_AT_FOUNDING, 1L); // Nothing has been sent.
     }
     Commands commands = new Commands(cluster, nemesis, dice.fork());
     Orders orders = new Orders(cluster, commands, dice.fork());

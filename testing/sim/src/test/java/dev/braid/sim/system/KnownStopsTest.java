@@ -68,6 +68,18 @@ class KnownStopsTest {
   }
 
   @Test
+  void aRestartIsNotTakenForAFounding() {
+    Watched it = new Watched(3);
+    it.c.destroy();
+    it.a.machine().kill();
+    it.a.start();
+    it.world.runFor(10 * SECOND);
+
+    assertThat(it.stops.isAnyStopped()).isTrue();
+    assertThat(it.stops.matchFounders()).isEmpty();
+  }
+
+  @Test
   void aWaitWithNoRestartIsNot() throws ReflectiveOperationException {
     ClassDesc replica = ClassDesc.of("dev.braid.log.replica.Replica");
     Consumer<CodeBuilder> distrustIfCaughtUp =
