@@ -29,9 +29,6 @@ public final class Throttle {
   /** A slow commit fades by this in a period, since reports are up to a quarter of a second old. */
   private static final double FADING = 0.85;
 
-  /** Commits slow gradually on a busy machine. They show a full log only at this many targets. */
-  private static final double COMMIT_TARGETS = 2;
-
   /** Split keys with under this share of one lane's limit are not what makes a log slow. */
   private static final double LEAST_LOAD = 1.0 / 8;
 
@@ -156,15 +153,15 @@ public final class Throttle {
     period = new Period(now);
   }
 
-  /** Returns the queue for which the split keys are to blame. Above 1, the log is full. */
+  /**
+   * Returns the queue for which the split keys are to blame. Above 1, the log is full. Slow commits
+   * alone do not show that: a busy host or disk slows them at any rate.
+   */
   private double judge(int commitMillis, int reportedMillis) {
     double target = Math.max(TARGET_MILLIS, 2 * usualMillis);
     int millis = Math.max(commitMillis, reportedMillis);
     recentCommitMillis = Math.max(commitMillis, FADING * recentCommitMillis);
-    double queue =
-        Math.max(
-            reportedMillis / Math.max(target, QUEUED_COMMITS * recentCommitMillis),
-            (commitMillis - usualMillis) / (COMMIT_TARGETS * target - usualMillis));
+    double queue = reportedMillis / Math.max(target, QUEUED_COMMITS * recentCommitMillis);
     boolean blameless = load < Math.max(LEAST_LOAD, isLimiting() ? LEAST_OF_PEAK * peakLoad : 0);
     latePeriods = millis > target && !blameless ? latePeriods + 1 : 0;
     fullPeriods = queue > 1 && !blameless ? fullPeriods + 1 : 0;
