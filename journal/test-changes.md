@@ -1131,6 +1131,7 @@ That mark now ends before the nodes start, as in the other timetables. The fault
 ## A new leader grants no more
 
 `LargerTopicTest` also requires that no send after a restart is saved. Its limit on the disk's growth is the same: [the filler was mended](cheaper-syncs.md#nearly-full-disks).
+
 ## A second reading, from 94f65efa
 
 The reader, a model, wrote none of these changes. It read every changed test, fixture and checker from 94f65efa to 57185456.
@@ -1169,4 +1170,12 @@ Its first run broke O3, because it expected an audit line for a second quota wit
 ## A founder that is destroyed just after the first election
 
 Seed 2876 failed on a form of [disk-lost-at-founding](bugs/disk-lost-at-founding.md) that its page described, and the seeds did not recognise. The simulated operator now vouches there, and the seed is counted apart and checked to its end.
-The replica must be a founder in term 0 that has lost no data, and wait for just one founder, which is destroyed. The log must have had a leader, and no change of members. Nobody else has checked this yet.
+The replica must be a founder in term 0 that has lost no data, and wait for just one founder, which is destroyed. The log must have had a leader, and no change of members.
+
+## A second reading, from 57185456 to 696d8b2a
+
+| change | verdict |
+| --- | --- |
+| `KnownStops.matchFounders` | A new excuse, for a stop that is real and listed. It is as narrow as its entry says, must explain every stopped log, and leaves safety checked. `KnownStopsTest` shows that a restart does not match it. No scripted test has this form of the bug |
+| `LargerTopicTest`, `ArchiveIT`, `MigrationIT`, `ReadIT`, `MissedFirstTermTest` | Stricter |
+| `SimConnection.toString`, which had no entry | It moves the seeds' traces, and loosens nothing |
