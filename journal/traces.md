@@ -71,7 +71,7 @@ So tuning will not reach 43. It needs fewer packets, and [one connection](relays
 Two shortened runs of `failover-at-peak` each killed the sale's leader twice. With traces alone the longest wait was 786 ms, and other keys' worst second 59.
 With the changes in bold above, and the loop reading for itself, they were 401 and **161**. Placing by node and the catch-up's pace came from that run, and have not been timed.
 
-**No whole `flash-sale` has run on a calm host.** One ran at 8b16709e, on seed 2, while the host withheld 57% of the CPU. It collapsed: other keys waited 24 s, and 528,743 sends failed.
+Whole workloads [ran later](quiet-runs.md), on calm hosts. Before that, one `flash-sale` ran at 8b16709e, on seed 2, while the host withheld 57% of the CPU. It collapsed: other keys waited 24 s, and 528,743 sends failed.
 Our limit of 170 s then stopped it, so it has no verdict on safety. Its digest listed no violation.
 
 Nothing here ran on 300 brokers. Encoding routes once should matter most there, where 20,000 refusals each name some 60 nodes.

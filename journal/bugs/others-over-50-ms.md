@@ -23,6 +23,7 @@ No key that it did not lead took over 50 ms, to acknowledgement or delivery, dir
 [Traces](../traces.md) then found why a plain sale missed on a calm host, and those causes are fixed.
 
 **Still open:** after a failover at a sale's peak, one node leads two logs. If that fills its loop, its own keys wait too. A host that withholds CPU, or stalls a disk that several replicas share, also breaks the promise.
+In [one `failover-at-peak` on a calm host](../quiet-runs.md), at 4325f85d, one second missed, at 94 ms. It came 4 s after a kill, and its slow messages were waiting for their leader to read them.
 The large message's 0.4 s stays too.
 
 ## Cost

@@ -7,6 +7,8 @@
 ## How it showed
 
 A write waited 6.5 s with no fault, and other keys 473 ms.
+In [one run on a calm host](../quiet-runs.md), at 99092d97, the longest write took 2.7 s. Other keys missed 50 ms in 23 seconds, at 469 in the worst. A message cost 196 µs of CPU.
+Their slow messages waited mostly in producers, and for the leader to read them.
 
 ## Cause
 
@@ -16,7 +18,7 @@ The simulator charges nothing for CPU, and there a quarter of this workload [kep
 
 ## Fix
 
-None, and no attempt at this bug was built or run. No defect has been traced: short of CPU, this is [sealed-backlog](sealed-backlog.md), and a cheaper message would be speed work. The third and fourth sessions had no 32 quiet cores on which to look further.
+None, and no attempt at this bug was built or run. No defect has been traced: short of CPU, this is [sealed-backlog](sealed-backlog.md), and a cheaper message would be speed work.
 
 ## Cost
 

@@ -17,7 +17,10 @@ In shortened sales the busiest loop was 87% busy with TLS, and about 72% without
 ## Fix
 
 While the loop is loaded, [other threads read and decrypt for it](../several-loops.md#the-sale). In one pair of shortened sales, that took the loop from 87% to 65%, and the worst second from 91 ms to 76.
-Commits in that version waited behind acknowledgements. That has been mended, and has yet to be timed on a calm host. This page stays open until it has.
+Commits in that version waited behind acknowledgements. That has been mended.
+
+**Still open:** in [a whole sale on a calm host](../quiet-runs.md), at 4325f85d, the worst second was 68 ms, and three were over 50. Their slow messages spent 29 to 37 ms before the leader read them.
+The hot key was paced, and its p99 was 262 ms. TLS added 17 s of CPU per million messages, in brokers and clients together.
 
 ## Cost
 
@@ -25,4 +28,4 @@ Up to 1 ms for each send, and up to 4% of the brokers' CPU, while a loop is load
 
 ## Test
 
-Cannot be tested: speed is shown only in a benchmark. Run `BENCH_TLS=/tmp/keys ./braid bench run workloads/flash-sale.yaml --seed 201` on 32 quiet cores.
+Cannot be tested: speed is shown only in a benchmark. Run `BENCH_TLS=/tmp/keys ./braid bench run workloads/flash-sale.yaml --seed 301` on 32 quiet cores.
