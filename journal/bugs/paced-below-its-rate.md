@@ -27,6 +27,8 @@ In the simulator, syncs were slow in spells under a sale of 3,000 a second, with
 
 A sale that fills a disk's bandwidth or a follower is now left to the windows, as it was before pacing. Neither that nor `oversized-sale` has been timed on real processes since.
 
+In one run of `disks` with the fix, no fault of one node held a write for 5 s. [Two outages still did](slow-after-an-outage.md).
+
 ## Test
 
 `PacedOnABusyHostTest` has the first row.
