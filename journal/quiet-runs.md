@@ -6,8 +6,9 @@
 
 The workloads are unchanged, and the settings are the defaults. Each letter is a fresh VM of 32 cores, which brokers and clients share. Runs on one VM ran in turn.
 46dbbf3c is the commit before pacing. 4325f85d and 99092d97 have pacing, and the same broker and client.
+2ec320eb and 6f73738d no longer take slow commits for a full log. VM D ran the first of those before it was rebased.
 
-Before the builds, and before each run, 32 busy loops ran for 4 s. A VM whose host stole 8% of that was to be given up. None of three was. Every run that began is below, and **every run was safe.**
+Before the builds, and before each run, 32 busy loops ran for 4 s. A VM whose host stole 8% of that was to be given up. Of six, one was at once, and E after its first run. The test foretells little: D and E both passed it with under 1%. Every run that began is below, and **every run was safe.**
 
 ## Every run
 
@@ -29,6 +30,9 @@ CPU is seconds per million messages, for brokers and clients. *Paced* is the cou
 | B | 99092d97 | `steady` | 301 | 47 | 0 | | | 55 | 76.3, 44.8 | 0 | 0.0% |
 | C | 46dbbf3c | `flash-sale`, TLS | 301 | **418** | 22 | 307 | **20** | 1,112 | 43.0, 49.2 | | 4.5% |
 | C | 46dbbf3c | `flash-sale`, 16 cores | 301 | **2,023** | 24 | 9,437 | **20** | 2,947 | 27.1, 34.6 | | 0.0% |
+| D | 2ec320eb | `flash-sale`, TLS | 301 | **77** | 9 | 688 | **20** | 2,457 | 37.0, 44.7 | 1,390 | 9.8% |
+| D | 2ec320eb | `flash-sale`, 16 cores | 301 | **745** | 21 | 999 | **20** | 4,721 | 25.4, 33.0 | 1,364 | 0.0% |
+| E | 6f73738d | `split-storm` | 301 | **5,079** | 135 | 39,846 | **50** | **22,659** | 58.8, 71.8 | 2,195 | 48% |
 
 ## Targets
 
@@ -37,7 +41,7 @@ CPU is seconds per million messages, for brokers and clients. *Paced* is the cou
 | `flash-sale`: other keys | under 50 ms, and a median of 30 | 35 | the first only |
 | … the hot key recovers | in 1 s | at once | met |
 | … CPU in all | 43 | 77 | missed |
-| … on 16 cores | under 50 ms | 199 | missed |
+| … on 16 cores | under 50 ms | 199, and 745 at 2ec320eb | missed |
 | … what TLS adds to CPU | 8 | 17 | missed |
 | `steady`: brokers' CPU; delivery p99 | 75 to 87; under 15 ms | 76; 10.4 | met |
 | `slow-drain` | under 50 ms; drained in 5 s | 49; 4.3 | met, barely |
@@ -47,7 +51,7 @@ CPU is seconds per million messages, for brokers and clients. *Paced* is the cou
 | `failover-at-peak` | under 50 ms; writes under 2 s | 94; 1.3 | the second only |
 | `oversized-sale`: other keys | under 50 ms | 2,023 | missed |
 
-The targets ask for three seeds, and these have one. `split-storm`, `gray-failures`, the other workloads, the archive beside a sale, and pairs with 5e4459dc have not run.
+The targets ask for three seeds, and these have one. `split-storm` has run only on a crowded host. `gray-failures`, the other workloads, the archive beside a sale, and pairs with 5e4459dc have not run.
 
 ## What the traces blame
 
@@ -62,6 +66,7 @@ A stage's time is the mean among the slowest sampled messages of that second. *N
 | `oversized-sale`, at 2 s | 16 to 18 s, as the backlog drained | gate, 770 to 1,240, after network, 210 to 240 | Other keys' lane was sealed, and its children waited for the parent. There were five splits |
 | `slow-ledger` | the whole sale | network, 42 to 71; producer, up to 69, and 800 to 900 for a few | It needs 25 of the 32 cores |
 | 16 cores | the whole sale | none: the worst second has no trace of other keys over 50 ms | Relief split some large merchants, which were then paced with the hot key. Traces count them as split keys, and the report as others. Lane-mates had 92 ms |
+| 16 cores, at 2ec320eb | 19 and 26 s, between seconds of 40 to 270 ms | network, 110 to 370 | Without the rule for slow commits, a queue forms before the rate falls |
 | 16 cores, before pacing | the whole sale | gate, 260 to 530, and network, 250 to 350 | |
 
 Three runs came near. In `steady`, one sync of the shared disk took 34 ms, and every other second was at 10 to 12.

@@ -52,7 +52,7 @@ It takes an eighth to a third off the longest write, by moving the backlog in fr
 A cheaper message would be speed work, which this round rules out.
 
 [Pacing](../pacing.md) has since cut other keys' median to a fifth. On 16 cores of a crowded host, their worst second was still 3.4 s, and a write waited 8.0 s.
-On 16 cores of [calm hosts](../quiet-runs.md), their worst second was 2,023 ms before pacing and 199 with it, in one run each.
+On 16 cores of [calm hosts](../quiet-runs.md), their worst second was 2,023 ms before pacing, 199 with it, and 745 once it no longer took slow commits for a full log. Each is one run, on a VM of its own.
 In `oversized-sale`, at 4325f85d, a write waited 8.3 s. Other keys had 62 to 151 ms in the sale, and 2 s as its backlog drained. Those messages were saved, and waited to be sent to a worker.
 
 ## Cost
