@@ -8,7 +8,7 @@ The workloads are unchanged, and the settings are the defaults. Each letter is a
 46dbbf3c is the commit before pacing. 4325f85d and 99092d97 have pacing, and the same broker and client.
 2ec320eb and 6f73738d no longer take slow commits for a full log. VM D ran the first of those before it was rebased.
 
-Before the builds, and before each run, 32 busy loops ran for 4 s. A VM whose host stole 8% of that was to be given up. Of six, one was at once, and E after its first run. The test foretells little: D and E both passed it with under 1%. Every run that began is below, and **every run was safe.**
+Before the builds, and before each run, 32 busy loops ran for 4 s. A VM whose host stole 8% of that was to be given up. Of seven, one was at once, and E after its first run. The test foretells little: D and E both passed it with under 1%. Every run that began is below, and **every run was safe.**
 
 ## Every run
 
@@ -33,6 +33,8 @@ CPU is seconds per million messages, for brokers and clients. *Paced* is the cou
 | D | 2ec320eb | `flash-sale`, TLS | 301 | **77** | 9 | 688 | **20** | 2,457 | 37.0, 44.7 | 1,390 | 9.8% |
 | D | 2ec320eb | `flash-sale`, 16 cores | 301 | **745** | 21 | 999 | **20** | 4,721 | 25.4, 33.0 | 1,364 | 0.0% |
 | E | 6f73738d | `split-storm` | 301 | **5,079** | 135 | 39,846 | **50** | **22,659** | 58.8, 71.8 | 2,195 | 48% |
+| F | 6f73738d | `gray-failures` | 301 | **55** | 10 | 30 | 21 | 1,610 | 65.3, 49.3 | 13 | 0.2% |
+| F | 6f73738d | `flash-sale`, TLS | 302 | 49 | 0 | 264 | **20** | 1,085 | 43.1, 48.7 | 891 | 0.9% |
 
 ## Targets
 
@@ -42,6 +44,7 @@ CPU is seconds per million messages, for brokers and clients. *Paced* is the cou
 | … the hot key recovers | in 1 s | at once | met |
 | … CPU in all | 43 | 77 | missed |
 | … on 16 cores | under 50 ms | 199, and 745 at 2ec320eb | missed |
+| … with TLS | under 50 ms; recovered in 1 s | 68 and 49; 20 | missed |
 | … what TLS adds to CPU | 8 | 17 | missed |
 | `steady`: brokers' CPU; delivery p99 | 75 to 87; under 15 ms | 76; 10.4 | met |
 | `slow-drain` | under 50 ms; drained in 5 s | 49; 4.3 | met, barely |
@@ -49,9 +52,10 @@ CPU is seconds per million messages, for brokers and clients. *Paced* is the cou
 | `stale-producers` | the same | 48; 11 | the first only |
 | `slow-ledger` | under 50 ms; recovered in 5 s | 469; 20 | missed |
 | `failover-at-peak` | under 50 ms; writes under 2 s | 94; 1.3 | the second only |
+| `gray-failures` | under 50 ms; writes under 3 s | 55; 1.6 | the second only |
 | `oversized-sale`: other keys | under 50 ms | 2,023 | missed |
 
-The targets ask for three seeds, and these have one. `split-storm` has run only on a crowded host. `gray-failures`, the other workloads, the archive beside a sale, and pairs with 5e4459dc have not run.
+The targets ask for three seeds, and most of these have one. `split-storm` has run only on a crowded host. The other workloads, the archive beside a sale, and pairs with 5e4459dc have not run.
 
 ## What the traces blame
 
@@ -64,6 +68,7 @@ A stage's time is the mean among the slowest sampled messages of that second. *N
 | `failover-at-peak` | 40 s, four after a follower was killed, and before its return | network, 61 to 106. Commits took 4 | A loop was busy or paused. It was not the catch-up |
 | `oversized-sale`, at 62 to 151 ms | 5 to 15 s | not among the three seconds that a report explains | |
 | `oversized-sale`, at 2 s | 16 to 18 s, as the backlog drained | gate, 770 to 1,240, after network, 210 to 240 | Other keys' lane was sealed, and its children waited for the parent. There were five splits |
+| `gray-failures`, at 51 to 55 ms | 17 to 26 s: the rest of `slow-cpu`, once its 5 s of excuse had ended | network 22, queue 19, commit 10 | A node that is stopped for 40 ms of every 100 goes on leading. The other faults caused no miss |
 | `slow-ledger` | the whole sale | network, 42 to 71; producer, up to 69, and 800 to 900 for a few | It needs 25 of the 32 cores |
 | 16 cores | the whole sale | none: the worst second has no trace of other keys over 50 ms | Relief split some large merchants, which were then paced with the hot key. Traces count them as split keys, and the report as others. Lane-mates had 92 ms |
 | 16 cores, at 2ec320eb | 19 and 26 s, between seconds of 40 to 270 ms | network, 110 to 370 | Without the rule for slow commits, a queue forms before the rate falls |
