@@ -8,7 +8,7 @@ The workloads are unchanged, and the settings are the defaults. Each letter is a
 46dbbf3c is the commit before pacing. 4325f85d and 99092d97 have pacing, and the same broker and client.
 2ec320eb and 6f73738d no longer take slow commits for a full log. VM D ran the first of those before it was rebased.
 
-Before the builds, and before each run, 32 busy loops ran for 4 s. A VM whose host stole 8% of that was to be given up. Of seven, one was at once, and E after its first run. The test foretells little: D and E both passed it with under 1%. Every run that began is below, and **every run was safe.**
+Before the builds, and before each run but G's, 32 busy loops ran for 4 s. A VM whose host stole 8% of that was to be given up. Of eight, one was at once, and E after its first run. The test foretells little: D and E both passed it with under 1%. Every run that began is below, and **every run was safe.**
 
 ## Every run
 
@@ -35,13 +35,14 @@ CPU is seconds per million messages, for brokers and clients. *Paced* is the cou
 | E | 6f73738d | `split-storm` | 301 | **5,079** | 135 | 39,846 | **50** | **22,659** | 58.8, 71.8 | 2,195 | 48% |
 | F | 6f73738d | `gray-failures` | 301 | **55** | 10 | 30 | 21 | 1,610 | 65.3, 49.3 | 13 | 0.2% |
 | F | 6f73738d | `flash-sale`, TLS | 302 | 49 | 0 | 264 | **20** | 1,085 | 43.1, 48.7 | 891 | 0.9% |
+| G | 6f73738d | `flash-sale` | 302 | **60** | 1 | 367 | **20** | 1,521 | 32.8, 40.8 | 1,331 | 10% |
 
 ## Targets
 
 | figure | target | measured | |
 | --- | --- | --- | --- |
-| `flash-sale`: other keys | under 50 ms, and a median of 30 | 35 | the first only |
-| … the hot key recovers | in 1 s | at once | met |
+| `flash-sale`: other keys | under 50 ms, and a median of 30 | 35, and 60 with 10% stolen | the first only, on a calm host |
+| … the hot key recovers | in 1 s | at once, and 20 s with 10% stolen | met on a calm host |
 | … CPU in all | 43 | 77 | missed |
 | … on 16 cores | under 50 ms | 199, and 745 at 2ec320eb | missed |
 | … with TLS | under 50 ms; recovered in 1 s | 68 and 49; 20 | missed |
@@ -64,6 +65,7 @@ A stage's time is the mean among the slowest sampled messages of that second. *N
 | miss | when | the stage, ms | what we infer |
 | --- | --- | --- | --- |
 | the hot key, with TLS, in `real-ledger` and in `stale-producers` | a jump to 320 to 560 ms, which fades over 4 to 6 s | producer, 160 to 620. The rest sum to about 20 | Pacing begins at a brief delay, in a sale that fits, and is slow to let go. In `stale-producers` it began as the sleepers woke |
+| the plain sale, with 10% stolen | 17 s | network 25, commit 14 | The host. The hot key was paced for the whole peak |
 | other keys, with TLS | 18 to 20 s | network, 29 to 37 | A loop falls behind on its sockets |
 | `failover-at-peak` | 40 s, four after a follower was killed, and before its return | network, 61 to 106. Commits took 4 | A loop was busy or paused. It was not the catch-up |
 | `oversized-sale`, at 62 to 151 ms | 5 to 15 s | not among the three seconds that a report explains | |
