@@ -1165,7 +1165,7 @@ These had no entry:
 | `ExpectedFailureTest` turns off JUnit 6's quotes in names | As strict. Marks match arguments, and not names |
 
 The reader added the check's timetable `operated`. It takes the time at a quota off the 5 s, as [the manual](../docs/security.md#quotas) does. No other timetable changed.
-Its first run broke O3, because it expected an audit line for a second quota within a minute, and the manual promises only one. It now requires that no send passes that quota, which is stricter. It also excuses less time. Nobody else has checked this yet.
+Its first run broke O3, because it expected an audit line for a second quota within a minute, and the manual promises only one. It now requires that no send passes that quota, which is stricter. It also excuses less time.
 
 ## A founder that is destroyed just after the first election
 
@@ -1179,3 +1179,9 @@ The replica must be a founder in term 0 that has lost no data, and wait for just
 | `KnownStops.matchFounders` | A new excuse, for a stop that is real and listed. It is as narrow as its entry says, must explain every stopped log, and leaves safety checked. `KnownStopsTest` shows that a restart does not match it. No scripted test has this form of the bug |
 | `LargerTopicTest`, `ArchiveIT`, `MigrationIT`, `ReadIT`, `MissedFirstTermTest` | Stricter |
 | `SimConnection.toString`, which had no entry | It moves the seeds' traces, and loosens nothing |
+
+## A second reading of `operated` (b979d160)
+
+A model that did not write the change read it, ran nothing, and found it sound: the old assertion wanted an audit line that the manual does not promise, and the new one fails if a send passes the quota, or if none is sent.
+But sends are judged only in the 4 s after a node is killed, when a failover also holds some back, and the node now fails 4 s after the split, no longer as soon as the quota holds.
+"It also excuses less time" is not shown: the wait for a split is no longer excused, but a fixed 4 s replaces a wait that ended at the audit line.
