@@ -68,6 +68,9 @@ public final class Report {
     addVerdict();
     Traffic.add(json, timeline.counts(), tally.count(Count.SENT_AFTER_WARM_UP));
     addSeconds();
+    ArrayNode stages = json.putArray("stages");
+    Stages.addPeriods(stages, "other", timeline);
+    Stages.addPeriods(stages, "split", timeline);
     ArrayNode worst = json.putArray("worst_seconds");
     Stages.add(worst, "other", windows.quietP99BySecond(), timeline.counts().traces());
     Stages.add(worst, "split", windows.p99BySecond(KeyClass.HOT, true), timeline.counts().traces());

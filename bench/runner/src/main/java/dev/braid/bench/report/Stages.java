@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Where the brokers' sampled messages spent their time, in a run's worst seconds. */
+/** Where the brokers' sampled messages spent their time, in a whole run and at its worst. */
 final class Stages {
   private static final int WORST_SECONDS = 3;
 
@@ -35,6 +35,17 @@ final class Stages {
               double to = from + Time.SECOND + second.getValue() * Time.MILLISECOND + REPORT_NANOS;
               addBuckets(row.putArray("traced"), keys, sum(traces, from, to));
             });
+  }
+
+  /** Adds these keys' warm-up, and the rest of their load. */
+  static void addPeriods(ArrayNode rows, String keys, Timeline timeline) {
+    List<Timeline.Rise> traces = timeline.counts().traces();
+    double start = -Time.ofSeconds(timeline.workload().warmupSeconds());
+    double end = Time.ofSeconds(timeline.workload().durationSeconds());
+    ObjectNode warmUp = rows.addObject().put("keys", keys).put("period", "warm-up");
+    addBuckets(warmUp.putArray("traced"), keys, sum(traces, start, 0));
+    ObjectNode rest = rows.addObject().put("keys", keys).put("period", "run");
+    addBuckets(rest.putArray("traced"), keys, sum(traces, 0, end));
   }
 
   /** Messages are counted as they finish, so this takes in some that were sent in other seconds. */
