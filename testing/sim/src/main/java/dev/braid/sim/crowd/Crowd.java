@@ -25,9 +25,6 @@ import java.util.function.Consumer;
  * and packets, and does not check order or loss.
  */
 final class Crowd {
-  /** Other traffic, charged as packets only: this many exchanges a second for each worker. */
-  private static final int OTHER_EXCHANGES = 270;
-
   /** The part of a broker's budget that does not follow the size: Raft's packets and probes. */
   private static final double FIXED_SHARE = 0.1;
 
@@ -63,15 +60,15 @@ final class Crowd {
     cluster = SimCluster.launch(world, CrowdOptions.BROKERS, CrowdOptions.ZONES, tuning);
     cluster.await("it has formed", () -> cluster.nodes().stream().allMatch(SimNode::isReady));
     victim = cluster.nodes().get(CrowdOptions.VICTIM - 1).machine();
-    budgets = new PacketBudgets(world, (long) (options.latencyMillis * MILLISECOND));
+    kinds = new FrameKinds(Set.copyOf(cluster.nodes().stream().map(SimNode::machine).toList()));
+    world.network().tap(kinds);
+    budgets = new PacketBudgets(world, options, kinds);
     double brokerPackets = options.brokerPackets * (FIXED_SHARE + (1 - FIXED_SHARE) * options.size);
     for (SimNode node : cluster.nodes()) {
       node.machine().disk().onDurable(_ -> {});
       node.machine().disk().syncTime((long) (options.syncMillis * MILLISECOND));
       brokerPorts.add(budgets.add(node.machine(), brokerPackets, drawStolen(0.3)));
     }
-    kinds = new FrameKinds(Set.copyOf(cluster.nodes().stream().map(SimNode::machine).toList()));
-    world.network().tap(kinds);
     List<Machine> machines = new ArrayList<>();
     for (int index = 0; index < CrowdOptions.LOAD_MACHINES; index++) {
       machines.add(cluster.client("10.0.0." + index));
@@ -98,7 +95,9 @@ final class Crowd {
     world.after(options.faultSecond * SECOND, this::strike);
     world.after((options.faultSecond + options.killAfter) * SECOND, this::cutPower);
     offer();
-    addOtherTraffic();
+    if (options.otherExchanges > 0) {
+      addOtherTraffic();
+    }
     double hopeless =
         options.rate() * (HOPELESS_SECONDS + (options.surge - 1) * options.surgeSeconds);
     List<Second> seconds = new ArrayList<>();
@@ -129,7 +128,7 @@ final class Crowd {
 
   private void addOtherTraffic() {
     budgets.exchange(dice.pick(loadPorts), dice.pick(brokerPorts));
-    world.after(SECOND / options.workers() / OTHER_EXCHANGES, this::addOtherTraffic);
+    world.after(SECOND / options.workers() / options.otherExchanges, this::addOtherTraffic);
   }
 
   private void onLine(Machine machine, String line) {
@@ -163,9 +162,8 @@ final class Crowd {
   /** Every count so far. */
   private Map<String, Long> totals() {
     Map<String, Long> totals = new TreeMap<>(events);
-    kinds.counts.forEach((kind, count) -> totals.put("frame " + kind, count));
+    totals.putAll(kinds.counts);
     cluster.marks().forEach((mark, count) -> totals.put("mark " + mark, count));
-    totals.put("frame (bare TCP acknowledgement)", budgets.bareAcks);
     totals.put("dials", budgets.dials);
     totals.put("sent", clients.sent);
     totals.put("saved", clients.saved);

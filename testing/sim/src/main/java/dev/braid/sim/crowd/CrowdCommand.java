@@ -34,7 +34,7 @@ public final class CrowdCommand implements Callable<Integer> {
   @Option(names = "--seed", split = ",", description = "The seeds to run, one after another.")
   private long[] seeds = {1};
 
-  @Option(names = "--counts", description = "Also prints frames by kind, and the nodes' marks.")
+  @Option(names = "--counts", description = "Also prints frames and packets by kind, the nodes' marks, and traces.")
   private boolean counts;
 
   @Mixin private CrowdOptions options;
@@ -58,6 +58,7 @@ public final class CrowdCommand implements Callable<Integer> {
       Verdict verdict = new Verdict(options, new Crowd(options, seed).run(report::printSecond));
       if (counts) {
         report.printCounts(verdict);
+        report.printTraces(verdict);
       }
       report.printVerdict(crowdCase + " seed=" + seed, verdict);
       recovered &= verdict.failures().isEmpty();

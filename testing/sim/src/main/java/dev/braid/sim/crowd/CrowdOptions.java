@@ -44,6 +44,14 @@ final class CrowdOptions {
   @Option(names = "--sync-ms", description = "An fsync's time.")
   double syncMillis = 3;
 
+  @Option(names = "--stall-ms", description = "The mean stall of a machine whose time is stolen.")
+  double stallMillis = 4;
+
+  @Option(
+      names = "--other-exchanges",
+      description = "Other traffic, as packets only: so many a second each way, for each worker.")
+  int otherExchanges = 270;
+
   @Option(
       names = "--wander-ms",
       description = "Each broker adds up to twice this to every packet, redrawn now and then.")
@@ -128,7 +136,7 @@ final class CrowdOptions {
         && size >= 0.01
         && Math.min(lanes, Math.min(districts, topRank)) > 0
         && Math.min(Math.min(brokerPackets, loadPackets), Math.min(cold, slow)) > 0
-        && Math.min(sales, laneRate) > 0
+        && Math.min(stallMillis, Math.min(sales, laneRate)) > 0
         && Math.max(loss, Math.max(stolen, sleepers)) < 1
         && Math.min(sleepers, killAfter) >= 0
         && surge >= 1;

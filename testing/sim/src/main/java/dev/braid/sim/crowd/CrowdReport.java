@@ -3,6 +3,8 @@ package dev.braid.sim.crowd;
 import static dev.braid.sim.crowd.Verdict.perMessage;
 import static dev.braid.sim.crowd.Verdict.total;
 
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Stage;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -11,6 +13,8 @@ import java.util.TreeSet;
 
 /** Prints a run. Times are milliseconds. */
 record CrowdReport(PrintWriter out) {
+  private static final String TRACES = "mark " + NodeReport.Count.TRACES;
+
   void printHeading() {
     out.println(
         """
@@ -53,11 +57,28 @@ record CrowdReport(PrintWriter out) {
     out.println("In the whole run; and in the last seconds, for each message saved:");
     Set<String> names = new TreeSet<>();
     verdict.seconds().forEach(second -> names.addAll(second.counts().keySet()));
-    names.removeIf(name -> total(verdict.seconds(), name) == 0);
+    names.removeIf(name -> name.startsWith(TRACES) || total(verdict.seconds(), name) == 0);
     for (String name : names) {
       long total = total(verdict.seconds(), name);
       out.printf(
           Locale.ROOT, "%-50s %,14d %9.3f%n", name, total, perMessage(verdict.judged(), name));
+    }
+  }
+
+  /** Of the last seconds, by how long each message took until it was handled. */
+  void printTraces(Verdict verdict) {
+    out.println("The mean time that other keys' sampled messages spent in each stage:");
+    for (int millis : NodeReport.Count.TRACE_MILLIS) {
+      String prefix = TRACES + "other." + millis + ".";
+      long count = total(verdict.judged(), prefix + "count");
+      if (count > 0) {
+        out.printf(Locale.ROOT, "%,8d from %3d ms:", count, millis);
+        for (Stage stage : Stage.values()) {
+          long micros = total(verdict.judged(), prefix + stage.label());
+          out.printf(Locale.ROOT, " %s %.1f", stage.label(), micros / 1e3 / count);
+        }
+        out.println();
+      }
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Counts frames by who sends them and what they hold, from a random sample. */
+/** Counts frames and packets by who sends them and what they hold, from a random sample. */
 final class FrameKinds implements SimNetwork.Tap {
   private static final int ONE_IN = 32;
   private static final byte RELAY_TAG = Request.CODEC.encode(new Request.Relay(0, new byte[0]))[0];
@@ -33,10 +33,15 @@ final class FrameKinds implements SimNetwork.Tap {
     if (frame.bytes()[0] == RELAY_TAG && !brokers.contains(frame.from())) {
       relayed.merge(frame.to(), 1L, Long::sum);
     }
-    if (dice.nextInt(ONE_IN) == 0) {
-      counts.merge(kindOf(frame), (long) ONE_IN, Long::sum);
-    }
+    count("frame ", frame);
     return 0;
+  }
+
+  /** Counts a frame, or something that it has caused, under that prefix and its kind. */
+  void count(String prefix, SimNetwork.Frame frame) {
+    if (dice.nextInt(ONE_IN) == 0) {
+      counts.merge(prefix + kindOf(frame), (long) ONE_IN, Long::sum);
+    }
   }
 
   private String kindOf(SimNetwork.Frame frame) {

@@ -28,7 +28,7 @@ final class PacketBudgets implements SimNetwork.Tap {
   static final class Port {
     double packetsPerSecond;
     double stolen;
-    long meanStallNanos = 4 * MILLISECOND;
+    long meanStallNanos;
     long extraNanos;
     long in;
     long out;
@@ -51,11 +51,16 @@ final class PacketBudgets implements SimNetwork.Tap {
 
     /** When the oldest packet that is not acknowledged arrives; 0 if there is none. */
     long unackedAt;
+
+    /** The first frame of its latest packet. */
+    SimNetwork.Frame latest;
   }
 
   private final World world;
   private final Dice dice;
   private final long latencyNanos;
+  private final long meanStallNanos;
+  private final FrameKinds kinds;
   private final IdentityHashMap<Machine, Port> ports = new IdentityHashMap<>();
   private final List<Port> all = new ArrayList<>();
   private final List<Way> ways = new ArrayList<>();
@@ -65,13 +70,14 @@ final class PacketBudgets implements SimNetwork.Tap {
   /** The share of its budget that every machine has just now. */
   double warmth = 1_000;
 
-  long bareAcks;
   long dials;
 
-  PacketBudgets(World world, long latencyNanos) {
+  PacketBudgets(World world, CrowdOptions options, FrameKinds kinds) {
     this.world = world;
     this.dice = world.dice().fork();
-    this.latencyNanos = latencyNanos;
+    this.latencyNanos = (long) (options.latencyMillis * MILLISECOND);
+    this.meanStallNanos = (long) (options.stallMillis * MILLISECOND);
+    this.kinds = kinds;
     while (acksDue.size() < WHEEL_MILLIS) {
       acksDue.add(new ArrayList<>());
     }
@@ -85,6 +91,7 @@ final class PacketBudgets implements SimNetwork.Tap {
     Port port = new Port();
     port.packetsPerSecond = packetsPerSecond;
     port.stolen = stolen;
+    port.meanStallNanos = meanStallNanos;
     ports.put(machine, port);
     all.add(port);
     return port;
@@ -100,6 +107,8 @@ final class PacketBudgets implements SimNetwork.Tap {
     if (now > way.leavesAt) {
       long trip = 2 * latencyNanos + way.queuedNanos + way.back.queuedNanos;
       way.leavesAt = Math.max(now, way.leavesAt + trip / WINDOW_PACKETS);
+      way.latest = frame;
+      kinds.count("packet ", frame);
       way.queuedNanos = pass(way);
       way.arrivesAt = way.leavesAt + way.queuedNanos + latencyNanos;
       if (way.unackedAt == 0) {
@@ -176,7 +185,7 @@ final class PacketBudgets implements SimNetwork.Tap {
     long now = world.now();
     for (Way way : acksDue.set((int) (millis++ % WHEEL_MILLIS), new ArrayList<>())) {
       if (way.unackedAt != 0 && way.unackedAt + DELAYED_ACK_NANOS <= now) {
-        bareAcks++;
+        kinds.count("bare TCP ack of ", way.latest);
         var _ = pass(way.back);
         onAcked(way);
       }
