@@ -6,6 +6,7 @@ import dev.braid.protocol.port.Network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 import java.net.SocketAddress;
@@ -16,11 +17,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Dials connections that live on the loop's own thread. */
+/**
+ * Dials connections that live on the loop's own thread. With TLS, another thread shakes hands: after
+ * the loss of a zone, a thousand handshakes would hold up every other connection of the loop.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 final class Dialer implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
@@ -31,17 +36,22 @@ final class Dialer implements Network {
   private static final int CONNECT_MILLIS = 3_000;
 
   private final NettyLoop loop;
+
+  /** Has each socket until it is connected and trusted. Without TLS, it is the loop's. */
+  private final SingleThreadIoEventLoop thread;
+
   private final Bootstrap sockets;
   private final Optional<Tls> tls;
   private final Map<Address, HandshakeLimiter> limiters = new HashMap<>();
   private OptionalInt machineNumber = OptionalInt.empty();
 
-  Dialer(NettyLoop loop, Optional<Tls> tls) {
+  Dialer(NettyLoop loop, Optional<Tls> tls, Consumer<Error> onError) {
     this.tls = tls;
     this.loop = loop;
+    this.thread = tls.isPresent() ? new Transport.NettyThread("braid-dial", onError) : loop.thread;
     this.sockets =
         new Bootstrap()
-            .group(loop.thread)
+            .group(thread)
             .channelFactory(Transport.sockets())
             .disableResolver()
             .option(ChannelOption.TCP_NODELAY, true)
@@ -68,7 +78,7 @@ final class Dialer implements Network {
       CompletableFuture<Boolean> shaken = connection.awaitHandshake();
       limiters
           .computeIfAbsent(address, unused -> new HandshakeLimiter(loop::later))
-          .enter(() -> dialTls(address, found, connection, shaken), shaken);
+          .enter(() -> onThread(() -> dialTls(address, found, connection, shaken)), shaken);
       return;
     }
     open(
@@ -82,34 +92,48 @@ final class Dialer implements Network {
         });
   }
 
+  private void onThread(Runnable task) {
+    try {
+      thread.execute(task);
+    } catch (RejectedExecutionException stopped) {
+      // It has closed all of its sockets.
+    }
+  }
+
+  /** After the loop has stopped. */
+  void stop() {
+    Transport.stop(thread);
+  }
+
   private void dialTls(
       Address address,
       List<InetAddress> found,
       NettyConnection connection,
       CompletableFuture<Boolean> shaken) {
     Handshake handshake =
-        new Handshake(tls.get(), address, connection, why -> report(address, why));
+        new Handshake(tls.get(), address, loop, connection, why -> report(address, why));
     Future<Channel> opened =
         open(
             address,
             found,
             connection,
             socket -> socket.pipeline().addLast(handshake).addFirst(tls.get().dial(address)));
-    shaken.thenAccept(
+    shaken.thenAcceptAsync(
         inTime -> {
           if (inTime) {
             UNREACHABLE.onReached(address);
           } else if (opened.cancel(false)) {
             report(address, "connection timed out");
-          } else if (opened.isSuccess()) {
+          } else if (opened.isSuccess() && !handshake.hasHandedOver()) {
             opened.getNow().close();
           }
-        });
+        },
+        this::onThread);
   }
 
   private Future<Channel> open(
       Address address, List<InetAddress> found, NettyConnection connection, Consumer<Channel> use) {
-    Future<Channel> opened = AddressRace.start(sockets, loop.thread, found, address.port());
+    Future<Channel> opened = AddressRace.start(sockets, thread, found, address.port());
     return opened.addListener(
         done -> {
           if (done.isSuccess()) {

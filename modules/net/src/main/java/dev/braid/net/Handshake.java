@@ -11,27 +11,31 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.SocketAddress;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 
 /**
  * The dialling end of TLS. Nothing is sent, least of all a token, until the other end has proved to
  * be a node. If it does not, the connection's listener is told why, as if the node had said
- * goodbye.
+ * goodbye. It runs on the {@link Dialer}'s thread, until it hands the socket to the loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The dialler watches for the close.
 final class Handshake extends ChannelInboundHandlerAdapter {
   private final Tls tls;
   private final Address address;
+  private final NettyLoop loop;
   private final NettyConnection connection;
   private final Consumer<String> onFailure;
   private boolean trusted;
+  private boolean handedOver;
   private boolean failed;
 
-  Handshake(Tls tls, Address address, NettyConnection connection, Consumer<String> onFailure) {
+  Handshake(Tls tls, Address address, NettyLoop loop, NettyConnection connection, Consumer<String> onFailure) {
     this.tls = tls;
     this.onFailure = onFailure;
     this.address = address;
+    this.loop = loop;
     this.connection = connection;
   }
 
@@ -44,10 +48,31 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     } else if (tls.peerName(context.channel()).filter(Identities::isNode).isPresent()) {
       trusted = true;
       SocketAddress to = context.channel().remoteAddress();
-      Takeover.start(context.channel(), stream -> connection.attach(stream, to, this::explain));
+      Takeover.start(context.channel(), stream -> handOver(stream, to));
     } else {
       fail("its certificate is not a node's");
       context.close();
+    }
+  }
+
+  /** From then on only the loop may close the socket, whose number the kernel would reuse. */
+  boolean hasHandedOver() {
+    return handedOver;
+  }
+
+  private void handOver(SocketStream stream, SocketAddress to) {
+    handedOver = true;
+    try {
+      loop.thread.execute(
+          () -> {
+            if (!loop.thread.isShuttingDown() && connection.dial.endHandshake(true)) {
+              connection.attach(stream, to, this::explain);
+            } else {
+              stream.close();
+            }
+          });
+    } catch (RejectedExecutionException stopped) {
+      stream.close();
     }
   }
 
@@ -82,8 +107,13 @@ final class Handshake extends ChannelInboundHandlerAdapter {
       failed = true;
       onFailure.accept("TLS failed: " + why);
       String message = "TLS with " + address + " failed: " + why;
-      connection.onFrame(
-          Reply.CODEC.encode(new Reply.Goodbye(new Problem(Problem.Code.UNAVAILABLE, message))));
+      byte[] goodbye =
+          Reply.CODEC.encode(new Reply.Goodbye(new Problem(Problem.Code.UNAVAILABLE, message)));
+      if (loop.isCurrentThread()) {
+        connection.onFrame(goodbye);
+      } else {
+        loop.later(() -> connection.onFrame(goodbye));
+      }
     }
   }
 }

@@ -17,6 +17,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,6 +100,60 @@ class TlsNetworkTest {
       last.getInputStream().readAllBytes(); // Its handshake has been broken off.
       assertThat(acceptAll(mute)).isEmpty();
       assertThat(closed).isEmpty();
+    }
+  }
+
+  /** So neither do they hold it up. One that is given up on meanwhile is closed, and sends nothing. */
+  @Test
+  void handshakesGoOnWhileTheLoopIsHeldUp() throws Exception {
+    Path node = authority.node(1, List.of("127.0.0.1"));
+    SslContextBuilder tls =
+        SslContextBuilder.forServer(
+                node.resolve(Tls.CERTIFICATE).toFile(), node.resolve(Tls.KEY).toFile())
+            .sslProvider(SslProvider.JDK);
+    var sockets = ((JdkSslContext) tls.build()).context().getServerSocketFactory();
+    try (ServerSocket server = sockets.createServerSocket(0)) {
+      Address address = new Address("127.0.0.1", server.getLocalPort());
+      for (boolean givesUp : List.of(false, true)) {
+        Connection dialled =
+            CompletableFuture.supplyAsync(() -> dial(address, 1, (_, _) -> {}), client.loop()).get();
+        CompletableFuture<Void> held = new CompletableFuture<>();
+        CompletableFuture<Void> shaken = new CompletableFuture<>();
+        try (SSLSocket socket = (SSLSocket) server.accept()) {
+          Runnable hold =
+              () -> {
+                held.complete(null);
+                shaken.join();
+                dialled.send(new byte[1]);
+                if (givesUp) {
+                  dialled.close();
+                }
+              };
+          client.loop().execute(hold);
+          held.get();
+          socket.setSoTimeout(30_000);
+          socket.startHandshake();
+          shaken.complete(null);
+          if (givesUp) {
+            assertThat(closed.take()).isOne();
+            assertThat(endsWithNoByte(socket)).isTrue();
+          } else {
+            assertThat(socket.getInputStream().readNBytes(5)).isEqualTo(framed(new byte[1]));
+            client.loop().execute(dialled::close);
+            assertThat(closed.take()).isOne();
+          }
+        } finally {
+          shaken.complete(null);
+        }
+      }
+    }
+  }
+
+  private static boolean endsWithNoByte(Socket socket) throws IOException {
+    try {
+      return socket.getInputStream().read() < 0;
+    } catch (SocketException | SSLException reset) {
+      return true;
     }
   }
 
