@@ -35,6 +35,12 @@ public final class Throttle {
   /** Nor are they, if it is still slow once they have fallen to this share of their peak. */
   private static final double LEAST_OF_PEAK = 0.8;
 
+  /**
+   * No limit could halve what slower producers send. And an order's few events alone look like 3 a
+   * second.
+   */
+  private static final double LEAST_PACED_RATE = 2 * AllowedRate.LOWEST;
+
   /** Above this a batch waits no longer than a send lingers anyway. */
   private static final double HARMLESS_LIMIT = 400;
 
@@ -101,25 +107,29 @@ public final class Throttle {
    * report is of its producer's backlog.
    */
   public void onSaved(Append append, Lane lane, long commitNanos, long now) {
+    boolean isSplit = lane.info().range().isWithinOneKey();
+    onSaved(append.producer, append.length, append.delayMillis, isSplit, commitNanos, now);
+  }
+
+  void onSaved(long producer, int bytes, int delayMillis, boolean isSplit, long commitNanos, long now) {
     if (now - period.began >= PERIOD_NANOS && measured.isKnown()) {
       endPeriod(now);
     }
-    boolean isSplit = lane.info().range().isWithinOneKey();
     measured.add(commitNanos / Clock.MILLISECOND);
-    if (append.delayMillis > 0 && !(isSplit && isLimiting())) {
-      reported.add(append.delayMillis);
+    if (delayMillis > 0 && !(isSplit && isLimiting())) {
+      reported.add(delayMillis);
     }
     if (isSplit) {
-      count(append);
+      count(producer, bytes, delayMillis);
     }
   }
 
-  private void count(Append append) {
+  private void count(long producer, int bytes, int delayMillis) {
     period.messages++;
-    period.bytes += append.length;
-    period.behind += append.delayMillis > 0 ? 1 : 0;
+    period.bytes += bytes;
+    period.behind += delayMillis > 0 ? 1 : 0;
     if (latePeriods > 0 && !isLimiting()) {
-      period.pairs += period.byProducer.getAndIncrement(append.producer);
+      period.pairs += period.byProducer.getAndIncrement(producer);
     }
   }
 
@@ -143,7 +153,9 @@ public final class Throttle {
     behindAt = isLimiting() && 4 * period.behind > period.messages ? now : behindAt;
     double queue = judge(measured.take(), reported.take());
     double typical = period.typicalMessages() / seconds;
-    if (!isLimiting() && latePeriods >= LATE_PERIODS && typical >= AllowedRate.LOWEST) {
+    // After a stall, one period saves the sends of several.
+    double sustained = latest > load ? typical * load / latest : typical;
+    if (!isLimiting() && latePeriods >= LATE_PERIODS && sustained >= LEAST_PACED_RATE) {
       limit = new AllowedRate(fullPeriods >= LATE_PERIODS ? typical : HEADROOM * typical);
       behindAt = now;
     }
