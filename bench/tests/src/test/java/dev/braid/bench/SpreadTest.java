@@ -116,6 +116,7 @@ class SpreadTest {
     assertThat(starts()).as(this::output).containsExactlyInAnyOrder(1L, 1L, 2L);
     assertThat(output())
         .containsPattern("safe +yes")
+        .containsPattern("other keys in the run, from \\d+ ms +[\\d,]+( +\\d+\\.\\d){7}")
         .containsPattern("packets a message, before the sale +\\d");
   }
 
