@@ -150,7 +150,9 @@ final class Hedges {
       }
     } else if (now - outbox.progressAt
         >= Math.max(
-            patience << Math.min(2 * outbox.hedges, MAX_DOUBLINGS),
+            outbox.hedges == 0
+                ? budget.stretched(patience)
+                : patience << Math.min(2 * outbox.hedges, MAX_DOUBLINGS),
             2 * (outbox.vouchedAt - outbox.progressAt))) {
       // By twice its last answer, the relay can have been ignored for half of the wait.
       askRelay(outbox, now);

@@ -15,6 +15,12 @@ public final class ProducerBudget {
   private static final double EARNED_SLOWLY = 1.0 / 16;
   private static final int CALM_ANSWERS = 16;
 
+  /** A question in vain adds this to {@link #stretch}, and so many answers take it away. */
+  private static final double STRETCH_STEP = 0.25;
+
+  private static final int STRETCH_ANSWERS = 256;
+  private static final double MOST_STRETCH = 2;
+
   /** An outbox's first question to its relay, which is what finds a dead one. */
   final TokenBucket firstDoubts = twoASecond();
 
@@ -48,6 +54,12 @@ public final class ProducerBudget {
   /** Since a question was last asked in vain. */
   private long promptAnswers = CALM_ANSWERS;
 
+  /**
+   * Multiplies the wait before a first question. Where machines stall, a few answers in a hundred
+   * take twice the median, and a question about one costs as many packets as the send did.
+   */
+  private double stretch = 1;
+
   public ProducerBudget(int connections) {
     this.connections = Math.max(1, connections);
     this.directProbes = new TokenBucket(Clock.SECOND / 2, this.connections);
@@ -61,10 +73,16 @@ public final class ProducerBudget {
   /** The way was only slow. Healthy nodes' answers must not pay for questions to a full one. */
   void onQuestionInVain() {
     promptAnswers = 0;
+    stretch = Math.min(MOST_STRETCH, stretch + STRETCH_STEP);
+  }
+
+  long stretched(long patienceNanos) {
+    return (long) (stretch * patienceNanos);
   }
 
   void onPromptAnswer() {
     firstDoubts.earn(promptAnswers++ < CALM_ANSWERS ? 0 : 1);
+    stretch = Math.max(1, stretch - STRETCH_STEP / STRETCH_ANSWERS);
     resends.earn(1);
     laterDoubts.earn(EARNED_SLOWLY);
     probes.earn(EARNED_SLOWLY);
@@ -81,6 +99,7 @@ public final class ProducerBudget {
 
   /** Likewise for the sends that its relays held. */
   void onHedgeWon() {
+    stretch = 1;
     firstDoubts.earn(2);
     laterDoubts.earn(1);
   }

@@ -2,6 +2,8 @@ package dev.braid.client.core.producer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,5 +24,20 @@ class ProducerBudgetTest {
     }
 
     assertThat(asked).isEqualTo(expected);
+  }
+
+  @Test
+  void questionsInVainAtMostDoubleThePatienceUntilAHedgeWinsOrAnswersArePrompt() {
+    ProducerBudget budget = new ProducerBudget(32);
+    IntStream.range(0, 100).forEach(unused -> budget.onQuestionInVain());
+    assertThat(budget.stretched(70)).isEqualTo(140);
+    IntStream.range(0, 1_024).forEach(unused -> budget.onPromptAnswer());
+    assertThat(budget.stretched(70)).isEqualTo(70);
+
+    budget.onQuestionInVain();
+    budget.onPromptAnswer();
+    assertThat(budget.stretched(70)).isGreaterThan(70);
+    budget.onHedgeWon();
+    assertThat(budget.stretched(70)).isEqualTo(70);
   }
 }
