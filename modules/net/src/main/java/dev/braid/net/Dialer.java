@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Dials connections that live on the loop's own thread. With TLS, another thread shakes hands: after
- * the loss of a zone, a thousand handshakes would hold up every other connection of the loop.
+ * Dials connections that live on the loop's own thread. With TLS, another thread shakes hands:
+ * after the loss of a zone, a thousand handshakes would hold up every other connection of the loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 final class Dialer implements Network {

@@ -31,7 +31,12 @@ final class Handshake extends ChannelInboundHandlerAdapter {
   private boolean handedOver;
   private boolean failed;
 
-  Handshake(Tls tls, Address address, NettyLoop loop, NettyConnection connection, Consumer<String> onFailure) {
+  Handshake(
+      Tls tls,
+      Address address,
+      NettyLoop loop,
+      NettyConnection connection,
+      Consumer<String> onFailure) {
     this.tls = tls;
     this.onFailure = onFailure;
     this.address = address;

@@ -111,7 +111,8 @@ public final class Throttle {
     onSaved(append.producer, append.length, append.delayMillis, isSplit, commitNanos, now);
   }
 
-  void onSaved(long producer, int bytes, int delayMillis, boolean isSplit, long commitNanos, long now) {
+  void onSaved(
+      long producer, int bytes, int delayMillis, boolean isSplit, long commitNanos, long now) {
     if (now - period.began >= PERIOD_NANOS && measured.isKnown()) {
       endPeriod(now);
     }

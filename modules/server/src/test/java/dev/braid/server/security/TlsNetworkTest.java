@@ -103,7 +103,9 @@ class TlsNetworkTest {
     }
   }
 
-  /** So neither do they hold it up. One that is given up on meanwhile is closed, and sends nothing. */
+  /**
+   * So neither do they hold it up. One that is given up on meanwhile is closed, and sends nothing.
+   */
   @Test
   void handshakesGoOnWhileTheLoopIsHeldUp() throws Exception {
     Path node = authority.node(1, List.of("127.0.0.1"));
@@ -116,7 +118,8 @@ class TlsNetworkTest {
       Address address = new Address("127.0.0.1", server.getLocalPort());
       for (boolean givesUp : List.of(false, true)) {
         Connection dialled =
-            CompletableFuture.supplyAsync(() -> dial(address, 1, (_, _) -> {}), client.loop()).get();
+            CompletableFuture.supplyAsync(() -> dial(address, 1, (_, _) -> {}), client.loop())
+                .get();
         CompletableFuture<Void> held = new CompletableFuture<>();
         CompletableFuture<Void> shaken = new CompletableFuture<>();
         try (SSLSocket socket = (SSLSocket) server.accept()) {

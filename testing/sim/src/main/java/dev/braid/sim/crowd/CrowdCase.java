@@ -15,8 +15,7 @@ enum CrowdCase {
       "--sales=3 --sale-rate=15000 --lane-rate=6000 --sleepers=0.6 --wake-at=6 --kill=10"
           + " --kill-after=6 --districts=4 --seconds=17"),
   UNEQUAL_MACHINES("--latency-ms=0.5 --sync-ms=2 --wander-ms=2.5 --seconds=12"),
-  FULL_LOAD(
-      "--size=3 --lanes=200 --stall-ms=9 --latency-ms=2.8 --other-exchanges=0 --seconds=5"),
+  FULL_LOAD("--size=3 --lanes=200 --stall-ms=9 --latency-ms=2.8 --other-exchanges=0 --seconds=5"),
   CALM("--seconds=6");
 
   private final String options;

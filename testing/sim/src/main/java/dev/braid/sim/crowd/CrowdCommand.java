@@ -34,7 +34,9 @@ public final class CrowdCommand implements Callable<Integer> {
   @Option(names = "--seed", split = ",", description = "The seeds to run, one after another.")
   private long[] seeds = {1};
 
-  @Option(names = "--counts", description = "Also prints frames and packets by kind, the nodes' marks, and traces.")
+  @Option(
+      names = "--counts",
+      description = "Also prints frames and packets by kind, the nodes' marks, and traces.")
   private boolean counts;
 
   @Mixin private CrowdOptions options;
