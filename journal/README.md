@@ -28,6 +28,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The data path: frames, and who owns a buffer](data-path.md), and its targets beside every run
 - [Batch frames, and a node's cost for each message](batch-frames.md)
 - [Runs at full size](full-size-runs.md)
+- [A quiet message's packets and waits at full size](packets-and-waits.md), and TLS's handshakes there
 - [The loop works its own sockets](loop-sockets.md)
 - [One loop with helpers, or several loops](several-loops.md)
 - [What may limit `bulk`](bulk-limits.md)

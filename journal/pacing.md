@@ -64,6 +64,6 @@ The new `sale-of-twice-the-cluster` has a median of 46 ms, and **is over 50 on t
 - That smaller batches would stop the sawtooth of the simulated runs. It came from raising the rate by a load that lagged.
 
 ## Limits
-- Only split keys are paced, and only if they take an eighth of a lane's limit in that log, from producers that each send it 4 a second. Tallyway's full size is below that, and has brokers to split to.
+- Only split keys are paced, and only if they take an eighth of a lane's limit in that log, from producers that each send it 8 a second. Tallyway's producers at full size [are below that](packets-and-waits.md#pacing-would-have-engaged), and it has brokers to split to.
 - A queue in front of a leader shows only in reports from the same topic's other keys.
 - A disk that suddenly slows looks like a full log at first. In simulation, the sale's longest write was then 3.7 s.
