@@ -58,9 +58,11 @@ We did not find the real median's other 13 ms. Braid's machines were 51 to 53% b
 | no broker has over 6% stolen | 32.7 | 74 | 3.64 | The most that avoiding slow brokers could give, since clients' machines stall too |
 | stalls of 1 ms, and not 9 | 31.1 | 55 | 3.59 | |
 
+On a fresh seed, 612, the stretch took packets from 3.69 to 3.62, and the p99 from 86 to 84.
+With it, `cold-start`, `lossy-broker`, `lost-zone` and `hard-cases` recovered on seed 611, with longest writes of 2.5, 1.6, 1.9 and 3.4 s.
 The stretch has a price: on machines that stall, the first send through a dead relay waits up to two medians longer. A hedge that wins ends it.
 
-**A wrong guess: BBR.** The machines default to it, it paces, and the skeleton asks for CUBIC. But in ten looks at a run on loopback, 20,186 of 20,188 sockets were in BBR's start-up, and none had unsent bytes.
+**A wrong guess: BBR.** The machines default to it, it paces, and the skeleton asks for CUBIC. But in ten looks at a run on loopback, 20,186 of 20,188 readings of its sockets were in BBR's start-up, and none had unsent bytes.
 That had no real round trip. `cubic=0` runs the skeleton on the machines' default.
 
 ## TLS
@@ -80,6 +82,9 @@ Each took 0.5 to 0.9 ms of CPU at either end. A broker has two threads for its 1
 - After a lost zone, a dial is given up on in a second. That added 28 to 31% more dials, against 11 to 19% before. Such a producer tries its next relay, so its machine talks to more brokers.
 - By count, records cost a broker 0.04 of a core: 12,500 reads and writes a second, at [3 µs more](bugs/slow-sale-with-tls.md). Its whole process took 0.56.
   So its loop should be under half busy, and read ahead only after a stall or with a sale's lane. That adds up to 1 ms, and shortens its naps by about as much. This was not measured.
+
+Small copies of both workloads ran from a kit with TLS, on three cores of a full machine. Both were safe.
+The sale, with 3 brokers and 4,200 connections from one load host, had a longest write of 0.3 s. The hard cases, with 6 brokers and 2 load hosts, were short of CPU throughout, and had one of 12.5 s.
 
 ## Pacing would have engaged
 Each of the sale's twenty logs takes 12,500 a second, which is over [pacing's](pacing.md) floor of 10,000. A producer sends such a log only 0.6 a second. But an order's events look like 3, and a stall bunches them past the 4 that was enough.
