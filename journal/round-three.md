@@ -62,7 +62,7 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 
 **The second pledge** [stays](pledges.md). A tester lost no message with it in 1,106 schedules. Of 460 that ran with and without it, 95 kept a leader only with it, and 6 only without. It brought two stops, and does nothing for a cluster of three.
 
-**What changed for users** in the whole round is [in one list](../docs/changes.md). The protocol was then version 4.
+**What changed for users** in the whole round is [in one list](changes-in-5e4459dc.md). The protocol was then version 4.
 
 ### What the first two sessions' fixes cost
 
@@ -117,7 +117,7 @@ c79de7e and fab29f85, or the last code, ran in turn on one VM of 32 cores, with 
 | fab29f85 | 941, 1,021, 892 | 102, 111, 60 | 54.8, 52.6, 53.8 | 49.4, 47.6, 48.3 | 2, 0, 1 |
 
 Clients take 2 to 9% more CPU, and brokers about the same. The new code had the slower sales in the first set, and the old in the second. Each time it was the one from which the host stole more, so these runs cannot tell the code from the host.
-The protocol is version 5. [One list](../docs/changes.md) has every change for users.
+The protocol is version 5. [One list](changes-in-5e4459dc.md) has every change for users.
 
 ## Leads
 

@@ -1,6 +1,6 @@
 # Bugs
 
-One page for each bug, under its name. The open ones are in the README's [known issues](../../README.md#known-issues).
+One page for each bug, under its name. The open ones are in the [known issues](../../docs/known-issues.md).
 Bugs that were fixed before these pages began are rows of [an older table](../bugs.md).
 
 A page begins with three lines:

@@ -20,7 +20,7 @@ A higher format number would not do: c79de7e takes that for damage, and overwrit
 
 ## Cost
 
-- **Format.** As above. The old release's message misleads: `the data folder belongs to node -1, not to node 1`. [The changes](../../docs/changes.md) explain it.
+- **Format.** As above. The old release's message misleads: `the data folder belongs to node -1, not to node 1`. [The changes](../../CHANGELOG.md) explain it.
 - One more sync, at the first start after the upgrade.
 - It does not protect a folder whose `node/directory` is damaged too, or one that only a build from between c79de7e and this fix has opened.
 

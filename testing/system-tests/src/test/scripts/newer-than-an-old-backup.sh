@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # As node-newer-than-the-backup.sh, but the backup is of c79de7e, whose directory has no terms: it is the one
-# that docs/changes.md says to keep. Node 4 was added after it, and its folder is not emptied at the restore.
+# that CHANGELOG.md says to keep. Node 4 was added after it, and its folder is not emptied at the restore.
 #
 #   newer-than-an-old-backup.sh CHECKOUT together|late|early|control OLD_CHECKOUT
 #

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A cluster of c79de7e is upgraded, as docs/changes.md says. It is then stopped, and the old release is
+# A cluster of c79de7e is upgraded, as CHANGELOG.md says. It is then stopped, and the old release is
 # started again by mistake, or to try going back, on two of its three nodes. It ends at once, but has by
 # then deleted each replica's file 'epochs'. When the new release is started again on all three, both
 # nodes count as having lost data, and no log opens.

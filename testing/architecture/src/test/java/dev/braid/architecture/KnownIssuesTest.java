@@ -2,6 +2,7 @@ package dev.braid.architecture;
 
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The bugs' pages, the marks on their tests and the README's known issues say the same. */
+/** The bugs' pages, the marks on their tests, the known issues and the README say the same. */
 class KnownIssuesTest {
   private static final List<String> WORST_FIRST =
       List.of("Loss", "Wrong answers", "Crashes and holes", "Stops", "Delays");
@@ -70,14 +71,41 @@ class KnownIssuesTest {
   }
 
   @Test
-  void theReadmeListsTheOpenBugsWorstFirst() {
-    String section = read(Project.file("README.md")).split("\n## Known issues\n", 2)[1];
-    List<String> listed = matches("(?m)^\\|.*?\\(journal/bugs/([\\w-]+)\\.md\\)", section).toList();
+  void theKnownIssuesListTheOpenBugsWorstFirst() {
+    String tables = read(Project.file("docs/known-issues.md"));
+    List<String> listed = matches("(?m)^\\|.*?journal/bugs/([\\w-]+)\\.md\\)", tables).toList();
     List<Page> open = pages.stream().filter(Page::isOpen).toList();
     assertThat(listed).containsExactlyInAnyOrderElementsOf(open.stream().map(Page::name).toList());
     assertThat(open.stream().sorted(Comparator.comparing(page -> listed.indexOf(page.name))))
         .map(page -> WORST_FIRST.indexOf(page.field("Class")))
         .isSorted();
+  }
+
+  @Test
+  void theReadmeNamesEachOpenBugThatIsWorseThanAStop() {
+    List<String> worst = WORST_FIRST.subList(0, WORST_FIRST.indexOf("Stops"));
+    assertThat(matches("(?m)^- .*?journal/bugs/([\\w-]+)\\.md\\)", readmeSection()))
+        .containsExactlyInAnyOrderElementsOf(worst.stream().flatMap(this::openBugs).toList());
+  }
+
+  /** The counts are round, so that two fixes on different branches seldom change the same line. */
+  @Test
+  void theReadmeCountsTheStopsAndTheDelays() {
+    for (String kind : List.of("Stops", "Delays")) {
+      String count = matches("(?i)about (\\d+) " + kind, readmeSection()).findFirst().orElseThrow();
+      assertThat(Long.parseLong(count)).as(kind).isCloseTo(openBugs(kind).count(), within(3L));
+    }
+  }
+
+  private Stream<String> openBugs(String kind) {
+    return pages.stream()
+        .filter(page -> page.isOpen() && page.field("Class").equals(kind))
+        .map(Page::name);
+  }
+
+  private static String readmeSection() {
+    String readme = read(Project.file("README.md"));
+    return matches("(?s)\n## Known issues\n(.*?)\n## ", readme).findFirst().orElseThrow();
   }
 
   private static Stream<String> matches(String pattern, String text) {
