@@ -1,4 +1,4 @@
-# Prometheus's rules for a job named braid. docs/operations.md says what to do at each.
+# Prometheus's rules for a job named braid. docs/monitoring.md says what to do at each.
 groups:
   - name: braid
     rules:

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A principal with 'administer payments' and 'observe payments', and no rule on '*', follows
-# "A message that keeps failing" in docs/operations.md ("They need the right to administer the topic").
+# docs/failing-messages.md, whose commands need only the right to administer the topic.
 #
 #   topic-owner-is-told-lies.sh CHECKOUT [control]
 #

@@ -1,17 +1,15 @@
 package dev.braid.architecture;
 
+import static dev.braid.architecture.Project.matches;
+import static dev.braid.architecture.Project.read;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -108,19 +106,7 @@ class KnownIssuesTest {
     return matches("(?s)\n## Known issues\n(.*?)\n## ", readme).findFirst().orElseThrow();
   }
 
-  private static Stream<String> matches(String pattern, String text) {
-    return Pattern.compile(pattern).matcher(text).results().map(match -> match.group(1));
-  }
-
   private static String stem(Path file) {
     return file.getFileName().toString().replaceFirst("\\.\\w+$", "");
-  }
-
-  private static String read(Path file) {
-    try {
-      return Files.readString(file);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

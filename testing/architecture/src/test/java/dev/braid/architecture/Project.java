@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The other modules, found on disk so that a new one is under the rules from its first commit. */
@@ -33,8 +34,28 @@ final class Project {
         .toList();
   }
 
+  /** The pages at the root and in {@code docs}. */
+  static List<Path> manual() {
+    return Stream.of(ROOT, file("docs"))
+        .flatMap(folder -> under(folder, 1).stream())
+        .filter(page -> page.toString().endsWith(".md"))
+        .toList();
+  }
+
   static Path file(String name) {
     return ROOT.resolve(name);
+  }
+
+  static String read(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static Stream<String> matches(String pattern, String text) {
+    return Pattern.compile(pattern).matcher(text).results().map(match -> match.group(1));
   }
 
   private static List<Path> inEachModule(String folder) {

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class GuideTest {
   @Test
-  void theOperationsGuideSaysWhatToDoAtEveryAlert() throws IOException {
-    String guide = Files.readString(Path.of("../../docs/operations.md"));
+  void theManualSaysWhatToDoAtEveryAlert() throws IOException {
+    String guide = Files.readString(Path.of("../../docs/monitoring.md"));
     String rules = Files.readString(Path.of("../../deploy/monitoring/alerts.yml"));
     assertThat(Pattern.compile("alert: (\\w+)").matcher(rules).results())
         .isNotEmpty()

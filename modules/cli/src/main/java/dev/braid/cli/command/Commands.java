@@ -107,7 +107,7 @@ public final class Commands {
             "Runs one node.",
             "Flags win over variables (BRAID_IO_THREADS), which win over the file (io-threads ="
                 + " 2).",
-            "docs/operations.md explains each setting.")
+            "docs/settings.md explains each setting.")
         .abbreviateSynopsis(true)
         .sortOptions(false);
     for (Setting setting : Setting.ALL) {

@@ -38,8 +38,8 @@ class CommandsTest {
   }
 
   @Test
-  void theOperationsGuideExplainsEverySetting() throws IOException {
-    String guide = Files.readString(Path.of("../../docs/operations.md"));
+  void theManualExplainsEverySetting() throws IOException {
+    String guide = Files.readString(Path.of("../../docs/settings.md"));
     assertThat(Setting.ALL).allSatisfy(it -> assertThat(guide).contains("| `" + it.name() + "` |"));
   }
 
