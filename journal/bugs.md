@@ -50,7 +50,7 @@
 | Relaying producers resent everything that took over 20 ms, which overloaded a busy cluster. | `tallyway-tenth`, relayed, on separate machines. | Nothing yet; see [scale.md](scale.md) |
 | A split doubled its children up on the few logs that answered within 10 ms, which a first connection cannot. | `tallyway-tenth` on separate machines. | Nothing yet; see [scale.md](scale.md) |
 | 256 idle strangers filled the HTTP port, and kept probes and Prometheus out. | Reading the code. | `CrowdTest` |
-| After `cluster up --dir D`, `cluster down` said that it had stopped another cluster and left this one running; and `braid credentials` quietly made a second authority. | Following the issue as a new user. | `CredentialsIT.laterCommandsFollowAClusterThatIsKeptElsewhere` |
+| After `cluster up --dir D`, `cluster down` said that it had stopped another cluster and left this one running; and `braid credentials` quietly made a second authority. | Following the instructions as a new user. | `CredentialsIT.laterCommandsFollowAClusterThatIsKeptElsewhere` |
 | A leader on a slow or lossy network never gave way ([failover.md](failover.md)). | The audit, on separate machines. | `SlowNetworkTest.itsLeaderGivesWayUntilItIsMended` |
 | A loop that stalled took its own disk for slow, and handed over. | A test of something else: that stalls are not taken for a slow network. | `SlowNetworkTest.aNodeThatKeepsStalling…` |
 | A leader stepped down whenever both followers' disks stalled for 700 ms. | The same, once another change shifted its timing. | `SlowNetworkTest.aStallOfEveryDiskElectsNobody` |

@@ -1,6 +1,6 @@
 # The work that was refused in round two
 
-CI refused round two's last session, for one stale name in a test. That work is commit **d4f5477**. It is in the history, by a merge that took nothing from it.
+CI refused round two's last stage, for one stale name in a test. That work is commit **d4f5477**. It is in the history, by a merge that took nothing from it.
 It mixed fixes with new ports, clients and speed work, and nobody had reviewed it as a whole. So this round started again from c79de7e, and takes only fixes from it, one at a time.
 
 ## Its bugs

@@ -27,7 +27,7 @@ Classes: 1 is a wrong answer, 2 is something that stops for good, 3 is a breach 
 
 For 3, bisecting across workers was rejected: each step costs a timeout, and a call on some worker for good. For 4, the group now moves, but at half speed; `maxBatch` should be lowered.
 
-## Issue 29, sentence by sentence
+## The plan, sentence by sentence
 
 These are the sentences that the code does not keep, or keeps with a condition.
 

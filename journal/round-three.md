@@ -2,7 +2,7 @@
 
 Each bug has [a page](bugs), with what its fix cost. This page holds what belongs to no one bug.
 
-## The first session
+## The first stage
 
 **The check** (`check/run`) broke 13 of 33 promises on the code of c79de7e, all for known bugs or stalls of the machine. `readmit` lost messages, and `frozen` stopped a group.
 After the fixes, `readmit`, `members`, `requests`, `compaction` and `stragglers` broke nothing, and `frozen` and `mounts` missed only the 50 ms. Those runs were on commits in between.
@@ -20,7 +20,7 @@ These failed on some commit in between, and passed again with no change of their
 `CompactionTest.aFullFollowerCompacts…`, and cases of `SplittingTest` and `SlowNetworkTest`. `CrowdTest` and `SiegeIT` each failed once on starved cores. None was traced.
 [What has been found since](test-changes.md#tests-that-depended-on-their-seed).
 
-## The second session
+## The second stage
 
 **The check** ran all 25 timetables, and 6 new ones, on 8ae676e5: 36 runs and 3.6 million messages. Nothing was lost, reordered or stored twice. It broke 6 of 44 promises.
 
@@ -29,7 +29,7 @@ These failed on some commit in between, and passed again with no change of their
 | B14 (5 s) | The restart beside an outage; dropped large packets, no new connections and swapped addresses, all fixed since; and starved cores. `stragglers` still took 5.3 s on cores of its own, beside a busy machine |
 | B16, B17 (50 ms) | [others-over-50-ms](bugs/others-over-50-ms.md), in 72 of 989 seconds, by up to 289 ms |
 | O1 (it heals) | [split-by-a-clone](bugs/split-by-a-clone.md), fixed since |
-| B4 (a storm splits again) | The check's premise. Sends that arrived bunched made the first split 20 or 25 lanes wide, and no child then had over 0.4 of its limit. The first session's last run was the same. The rule is unchanged |
+| B4 (a storm splits again) | The check's premise. Sends that arrived bunched made the first split 20 or 25 lanes wide, and no child then had over 0.4 of its limit. The first stage's last run was the same. The rule is unchanged |
 | B6 (one owner) | The check's watcher never listed a lane that was born 0.35 s before its topic was deleted. The rule is unchanged |
 
 **Undone.** The fix of [restart-beside-an-outage](bugs/restart-beside-an-outage.md), since it could lose messages.
@@ -37,7 +37,7 @@ These failed on some commit in between, and passed again with no change of their
 **What changed for users.** The protocol is version 3. A message's ID has [a third part](bugs/clones-share-ids.md), which a ledger should store.
 A limit on attempts counts only [`PoisonMessageException`](bugs/partial-outage-dead-letters.md). Folders of 8ae676e5 and c79de7e open with the IDs that they gave, and cannot go back.
 
-**The first session's leads** were all settled. Twelve were bugs, and have pages. Three were refuted by reading:
+**The first stage's leads** were all settled. Twelve were bugs, and have pages. Three were refuted by reading:
 `Recalls.onReturn` acts only for the worker that holds the grant; `Peers.onHeard` takes a `machine` only from the address that it sends to; and `consume --idle` promises only that nothing came, as its help now says.
 The last was a gap in the check, which now judges final failures.
 
@@ -47,7 +47,7 @@ Of 10,000 seeds none broke safety. That stop needed an operator in 1,321, and tw
 **Not shown.** Only a reader has attacked `stuck-relay-queue`, `healthy-nodes-give-way` and the last change to `held-burst`, and nobody `close-from-a-stage` or the limit on a harmless burst.
 A reviewer found that `KnownStops` asks for no restart, so another stop beside a destroyed node could pass as the known one.
 
-## The third session
+## The third stage
 
 **The check** ran all 31 timetables, and 4 new ones, on 315c4df3: 3.8 million messages. Nothing was lost, reordered or stored twice. The machine had three times as much work as cores. It broke 5 promises.
 
@@ -56,7 +56,7 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 | B14 (5 s) | [The restart beside an outage](bugs/restart-beside-an-outage.md), up to 16 s; [backlogs on saturated cores](bugs/sealed-backlog.md), up to 15 s and only partly traced; [relays-beside-a-clone](bugs/relays-beside-a-clone.md), fixed since; and 3 writes of 5.1 s in `narrow`, of which the machine stalled for 1.2 s |
 | B16, B17 (50 ms) | [others-over-50-ms](bugs/others-over-50-ms.md), in 219 of 666 seconds |
 | G1.11 | [timestamps-go-back](bugs/timestamps-go-back.md) |
-| B4 (a storm splits again) | In `eras`, a lane at 98% of its limit stayed whole for 4 s. It split within the brief's minute. The rule is unchanged |
+| B4 (a storm splits again) | In `eras`, a lane at 98% of its limit stayed whole for 4 s. It split within the minute that is required. The rule is unchanged |
 
 **A new loss** came from following the runbook: [a folder that is newer than the backup](bugs/node-newer-than-the-backup.md) destroyed the restored cluster. Testers and a reviewer got round the first three fixes. The last has only been read.
 
@@ -64,7 +64,7 @@ A reviewer found that `KnownStops` asks for no restart, so another stop beside a
 
 **What changed for users** in the whole round is [in one list](changes-in-5e4459dc.md). The protocol was then version 4.
 
-### What the first two sessions' fixes cost
+### What the first two stages' fixes cost
 
 c79de7e and 315c4df3 ran in turn on one VM of 32 cores, with seed 1. These are all the runs. All were safe, and no send failed.
 
@@ -78,7 +78,7 @@ c79de7e and 315c4df3 ran in turn on one VM of 32 cores, with seed 1. These are a
 So clients take about 8% more CPU, and brokers 3 to 4%. In the two sales that missed 50 ms, the host stole a tenth of the CPU or more. Each failover run missed it in as many seconds as it logged slow syncs.
 In two sales of each version the hot key was still over 50 ms after its first second, which fails that workload too.
 
-## The fourth session
+## The fourth stage
 
 An outage cut off its first try, and took 75 minutes of the second. So the last check is not whole.
 
@@ -97,7 +97,7 @@ Each was matched to its bug by fault and symptom, and was not traced.
 Six fixes and protocol 5 came after that commit. On the last code, 9eb913d0, only `tight`, `mounts`, `retries`, `backups` and `restores` ran: 386,000 messages.
 They lost nothing and kept the reserve, and broke B14, B16 and G1.10 as above.
 
-**Testers found new bugs to the end,** several of them in this session's own fixes. The fixes of the last hour have been read by others, but not attacked.
+**Testers found new bugs to the end,** several of them in this stage's own fixes. The fixes of the last hour have been read by others, but not attacked.
 
 **Not run on the last commit:** more than CI's 3,000 seeds; a quarter of an hour of `bench chaos`; the slow classes and scripts that are outside CI, the runbook's among them, which passed on 6153070b.
 The commands under "Use it" passed from a clean clone with an empty Maven repository, also on 6153070b. `./braid demo` and `mvn verify` were not run that way.
@@ -129,7 +129,7 @@ The protocol is version 5. [One list](changes-in-5e4459dc.md) has every change f
 - By reading, a paused worker that once hung still counts as hung in `Failures.areEnoughHung`.
 - A failing message's [back-off](bugs/failing-message-takes-the-buffer.md) begins again at each grant. With workers that lived for 4 s, it was hardly retried until they stayed up.
 - By reading: a node might take a lost history just after the controller sees it up; a node that is ahead in a lost history might briefly answer reads from it; and the first start after an upgrade might fail on a full disk.
-- A reviewer lists [pages that say "fixed" though a part is left](test-changes.md#round-three-third-session-a-second-reader). Three gaps that it found in the checkers are [closed](test-changes.md#round-three-fourth-session-the-seeds-excuses).
+- A reviewer lists [pages that say "fixed" though a part is left](test-changes.md#round-three-third-stage-a-second-reader). Three gaps that it found in the checkers are [closed](test-changes.md#round-three-fourth-stage-the-seeds-excuses).
 
 ### Leads that were refuted
 

@@ -34,7 +34,7 @@ Safety is checked throughout, and progress once the faults have healed.
 - **New checks.** `RETAINED`: nothing is deleted before some retention that was in force has passed, in true time. `BRIEF`, `FENCED` and `RESERVE`. A gap behind any acknowledged message is caught at once.
   A new group or a seek is owed all that is sent after its answer; it used to be excused until the faults had ended.
 
-The generator stays within the promises, and [test-changes.md](test-changes.md#the-swarm-generator-not-yet-checked-by-a-second-reader) lists each place where it holds back.
+The generator stays within the promises, and [test-changes.md](test-changes.md#the-swarm-generator) lists each place where it holds back.
 A seed costs about 0.45 s of CPU and 33 simulated seconds, where it cost 0.16 s and 11.
 
 ## Finding the old bugs again
@@ -114,4 +114,4 @@ With the fixes of fb9d1e1 applied to that code, 25 of the 33 pass. At fb9d1e1 it
 | 72140 | A follower takes 4.1 MiB of an 8 MiB reserve |
 
 73449 and 72140 were bugs, and have their rows in [bugs.md](bugs.md). Most of what 72140 took was by design: a full follower may spend an eighth of its free space to catch up, in each of its logs.
-In 12914, 68225 and 68661 the node was right to wait, and the simulated operator now [repeats a revoked vouch](test-changes.md#the-simulated-operator-repeats-a-revoked-vouch-not-yet-checked-by-a-second-reader).
+In 12914, 68225 and 68661 the node was right to wait, and the simulated operator now [repeats a revoked vouch](test-changes.md#the-simulated-operator-repeats-a-revoked-vouch).

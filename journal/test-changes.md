@@ -6,7 +6,7 @@ who did not write the change check it.
 **How.** We read every line removed or altered, in any commit, in `system-tests`, `sim`, `log-tests`, `audit` and the bench's
 checker and chaos run. Pure additions, renames and formatting are not listed.
 
-## Round three, fourth session: the seeds' excuses
+## Round three, fourth stage: the seeds' excuses
 
 Each planted violation is in `WriteProbesTest` or `KnownStopsTest`, beside the case that is rightly excused. Each was seen to go uncaught with the wider rule put back.
 
@@ -19,15 +19,15 @@ Each planted violation is in `WriteProbesTest` or `KnownStopsTest`, beside the c
 | `Bonds` | Stricter. A bond is an excuse only if its node has been down, or a disk lost, since the cluster last had 5 s without a fault | A release that is ignored |
 | `KnownStops` | Unchanged, but a test now fails with its old, wide form | A wait beside a destroyed node, with no restart |
 
-## Round three, fourth session: lost news
+## Round three, fourth stage: lost news
 
 | Test | Change | Why |
 | --- | --- | --- |
 | `PledgeTest.norCostAMessage` | Its mark is gone | [Fixed](bugs/released-pledge-returns.md) |
-| `DownAtTheBackupTest` | Stricter. No leader of the controller may stop. That the logs reopen is asked again, by a marked test of [an open bug](bugs/newer-folder-with-an-old-directory.md) | [A second reader](#round-three-fourth-session-a-second-reader) found both weaker, with no cover. What `DuePledges` excuses is now [listed](bugs/restart-beside-an-outage.md) too |
+| `DownAtTheBackupTest` | Stricter. No leader of the controller may stop. That the logs reopen is asked again, by a marked test of [an open bug](bugs/newer-folder-with-an-old-directory.md) | [A second reader](#round-three-fourth-stage-a-second-reader) found both weaker, with no cover. What `DuePledges` excuses is now [listed](bugs/restart-beside-an-outage.md) too |
 | `ControllerEntryTest`, `ReplacementTest` | Only arguments | A heartbeat and a directory have more fields |
 
-## Round three, fourth session: released pledges (checked at the end of this page)
+## Round three, fourth stage: released pledges (checked at the end of this page)
 
 All follow from the fix of [released-pledge-returns](bugs/released-pledge-returns.md), which gives up availability.
 
@@ -35,7 +35,7 @@ All follow from the fix of [released-pledge-returns](bugs/released-pledge-return
 | --- | --- | --- |
 | `PledgeTest.theControllerKeepsPledgesThroughItsOwnRestart` | **Now marked.** Its body is the same | It asks for what lost messages. A new test requires a pledger that runs on to pledge anew |
 | `DuePledges` | **A wider excuse.** No pledge is due once two of the controller's nodes have restarted, or one that has restarted leads it | The controller may then release them |
-| `DownAtTheBackupTest`, new in this session | Sends must be saved once the missed node is back, and not before. Its marked test now requires that node's logs to take nothing without it, and **no longer that they reopen** | They now wait for that node |
+| `DownAtTheBackupTest`, new in this stage | Sends must be saved once the missed node is back, and not before. Its marked test now requires that node's logs to take nothing without it, and **no longer that they reopen** | They now wait for that node |
 | The same | **Weaker.** Any number of the controller's leaders may stop for a newer directory, and not just one | Two did. It is a race with the missed node's own stop, and its page now says so |
 | `pledge.pml` | A pledge may follow a fault | Stricter. It found [a loss](bugs/third-clears-two-disks.md) |
 
@@ -66,9 +66,9 @@ All follow from the fix of [released-pledge-returns](bugs/released-pledge-return
 | `NoticingTest.aBurstCausesNoSealWhereverItFallsInAStep` | **caf43c10 eased it after it failed seed 4, and left no row:** bursts of random size, about 48, became exactly 50. That workload is restored. A split is now accepted only after a burst of over 50 messages. The eased form stays beside it, and accepts none | The first form was wrong for a third of its bursts. Over 50 ms of work breaks the lane-mates' promise, and may [rightly split the lane](bugs/burst-across-a-step.md). The first form passes seeds 1 to 8 today, by chance |
 | `StoreTest.theScrubRepairsAClosedSegmentFromAPeer` | It damages each of its two files until that has changed, where it asked only that one had | The traces moved, and both random chunks were overwritten with the bytes that they had. It failed before the system was asked anything |
 | `SealedBacklogTest`, the two cases with a backlog | **Weaker:** that there is no election is now asserted by a marked test, on the same load. With the seal, two seeds of three must still have none. The bound on appends still must hold | It failed when the traces moved, for [a bug](bugs/overload-deposes-a-leader.md) that 315c4df3 has too |
-| `Restarts`, the seeds' match for [restart-beside-an-outage](bugs/restart-beside-an-outage.md) | **Wider, after seed 2740 failed.** A replica that has joined on a pledge counts as waiting for the witness that is out, if that one's log is ahead of every other and nobody leads. A second reader rejected a first form without those two conditions, and of this one said that the checker should compare the logs itself. [It now does](#round-three-fourth-session-the-seeds-excuses) | It is the same stop, which a vouch ends. Without the pledge that replica would have been waiting, and matched |
+| `Restarts`, the seeds' match for [restart-beside-an-outage](bugs/restart-beside-an-outage.md) | **Wider, after seed 2740 failed.** A replica that has joined on a pledge counts as waiting for the witness that is out, if that one's log is ahead of every other and nobody leads. A second reader rejected a first form without those two conditions, and of this one said that the checker should compare the logs itself. [It now does](#round-three-fourth-stage-the-seeds-excuses) | It is the same stop, which a vouch ends. Without the pledge that replica would have been waiting, and matched |
 | `NewerThanTheBackupTest.soDoesAMachine…` | It also runs with node 1, and first waits for the controller to be on node 1's new machine | That is the case that a tester found. A second reader calls it stricter |
-| `DiskFaults.isSlowOrFull` | **Changed after seed 558 failed; a second reader found it less strict, and it is [replaced](#round-three-fourth-session-the-seeds-excuses).** A slow disk counts as mended once the syncs that it began while slow have ended | One began 0.5 s before the faults ended, and took 6.4 s. A second replica had been wiped, so the log had one sound disk, and the checker counted two |
+| `DiskFaults.isSlowOrFull` | **Changed after seed 558 failed; a second reader found it less strict, and it is [replaced](#round-three-fourth-stage-the-seeds-excuses).** A slow disk counts as mended once the syncs that it began while slow have ended | One began 0.5 s before the faults ended, and took 6.4 s. A second replica had been wiped, so the log had one sound disk, and the checker counted two |
 | `SheddingTest.aNewLeaderShedsOnlyIf…` | It expects no shedding for 2 s, and not 4; and then within 0.1 s, and not 2 | [That wait was the bug](bugs/sudden-overload.md) |
 
 ## Round three: the check's B4 and B6 (checked at the end of this page)
@@ -76,8 +76,8 @@ All follow from the fix of [released-pledge-returns](bugs/released-pledge-return
 | Test | Change | Why |
 | --- | --- | --- |
 | The check's B4 | **Replaced.** The storm's 8 s are the same, and are followed by 2 s of 1,400 a second on one 256th of the key's sub-keys. That surge must add a level, and leave the key two deep, in every storm. The old rule still judges the first 8 s, unless no lane took 90% of its limit in the last two. Later sales start 2 s later for each storm | The promise is about a key that stays hot. After a first split of 25 lanes, the busiest took 148 a second of its 400, and was rightly left alone. Now a lane is hot in every storm. `selftest.py` has five damages and two controls |
-| The check's B4, again ([checked](#round-three-fourth-session-a-second-reader)) | Stricter. Besides all that it asked, a surge must have messages both in a lane and in one that was split from it | A surge passed with no split in it if its lanes already differed in depth. `selftest.py` has two more damages, and the old rule missed the first |
-| The check's sum of stalls ([checked](#round-three-fourth-session-a-second-reader)) | The same sum, from running totals. It agreed with the old one on 30,000 random spans | On a starved machine, two timetables ran out of time while they were being judged |
+| The check's B4, again ([checked](#round-three-fourth-stage-a-second-reader)) | Stricter. Besides all that it asked, a surge must have messages both in a lane and in one that was split from it | A surge passed with no split in it if its lanes already differed in depth. `selftest.py` has two more damages, and the old rule missed the first |
+| The check's sum of stalls ([checked](#round-three-fourth-stage-a-second-reader)) | The same sum, from running totals. It agreed with the old one on 30,000 random spans | On a starved machine, two timetables ran out of time while they were being judged |
 | The check's B6 | **Replaced**, only for a lane that the watcher never listed, and that was first used under 1 s before its topic's delete was asked for, or later. A node must have logged its seal. Its messages must lie within its parents' range, and no lane outside its line may own or hold a position among them. B11 and G1.11 now follow its parents too | The watcher asks four times a second, and a deleted topic's lanes leave the directory at once. The old rule failed such a lane whatever it held. Only its exact bounds are unknown, so its neighbours' stand in for them. `selftest.py` has seven damages and a control |
 | The check's G2.1 (9fe999c7) | Stricter. Read by someone who did not write it, who added five damages and a control | They fail if either the acknowledgement or the delivery is left out of the rule, or if its 0.25 s is doubled |
 | The check's J11 (2cf57b86) | **Looser.** A failure may be final from the first request to delete its topic, where it was the last. A second reader calls it fair | A new timetable repeats a delete, and the first request may already take effect. With one request, the rule is the same |
@@ -92,7 +92,7 @@ All follow from the fix of [released-pledge-returns](bugs/released-pledge-return
 | `PlantedBugsTest`, "an outage counts against a message" | It is planted in `Inbox.blamesMessage` | That now decides what counts |
 ## What became of each eased test, excuse and promise
 
-A review of c79de7e listed where tests, checkers and documents had given way. A [second reader](#round-three-third-session-a-second-reader) has gone through it.
+A review of c79de7e listed where tests, checkers and documents had given way. A [second reader](#round-three-third-stage-a-second-reader) has gone through it.
 
 ### Tests
 
@@ -100,7 +100,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. A 
 | --- | --- | --- |
 | `Operator.settle`, `SystemScenario.mayLose` | An operator always vouched, and no disk was lost during the founding | The operator vouches only for a stop that `KnownStops` matches to an open bug (see Excuses). Any one disk may be lost during the founding. **Still spared then:** machines, which lose only their disks ([disk-lost-at-founding](bugs/disk-lost-at-founding.md): with machines lost too, 47 of 185 foundings stopped); and several disks at once, since `--format` on two empty disks rightly founds another cluster. A late founder that passes for a second lost disk is counted apart, as that bug (1 of 493) |
 | `Clicks` | Disks grew after a loss, and more of the reserve could be used | Restored, with the reserve of 2 MiB: see [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) |
-| `DiskLosses.review` | It waited a second after "whole" | Restored in the first session |
+| `DiskLosses.review` | It waited a second after "whole" | Restored in the first stage |
 | `Workers.settle` | It replaced a worker that had not joined | That worker must join, if it has 5 s of its minute left once the cluster is whole |
 | `Refunds.settle` | It sped up the slow worker | The worker keeps its cost. Recovery has a minute, and the handler's own time for each message as it is handled, which alone can be 50 s. An idle handler gets no more |
 | `CrowdingTest.aHeavyLane…` | Its disks lost their slow fsyncs | **Replaced.** They are back, and waits are counted in entries: 7 and 12, which are the steady case's 300 and 500 ms. The old 600 ms could not be met: one fsync takes up to 420 ms, and the other three entries 190. A wait of 669 ms was 4 entries, as on steady disks. A second reader showed that counting misses a pause after a slow fsync, so no two commits may be 500 ms apart |
@@ -108,7 +108,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. A 
 | `HandlerCallsTest.aBacklogStays…` | It allowed two messages over | Restored, with a larger case. It showed [buffer-overrun](bugs/buffer-overrun.md), which is fixed, so it has no mark |
 | `SlowHandlersTest`'s rows of 20 ms | They assert nothing | Unchanged. That was agreed before they were run |
 | `SweepTest.deadWorkers…` | 0.6 s of work in 0.7 became 0.75 in 1 | **Deleted, as wrong.** The old bound fails with no death at all (290 messages against 300; with a death, 289), since slices are unequal. `deathsCost…` has the same faults and the old 100 ms, against an unharmed twin, and now ends with every check |
-| `LateFixesTest` | It was outside the build | In `sim` since the first session |
+| `LateFixesTest` | It was outside the build | In `sim` since the first stage |
 
 ### Tests that depended on their seed
 
@@ -123,7 +123,7 @@ A review of c79de7e listed where tests, checkers and documents had given way. A 
 | `InterruptedMergeTest.aKeyThatIsStillBusy…` | In 1 seed of 12 the key split early, and only five ways. Each part then had 0.12 of a worker, and only lanes under 0.1 merge | **Made two.** One has the old workload, and asks for no move. In the other, such a key is split once more by hand, and both assertions stand |
 | `RetiredLanesTest`'s control | Its sale began within milliseconds of the merge. A node that had heard only that the lanes had moved home sent producers there, to be refused again | **Changed:** it waits until every node knows of the merge. The bound is the same |
 | `SlowNetworkTest` (two) | [shed-log-keeps-a-lossy-leader](bugs/shed-log-keeps-a-lossy-leader.md), in 2 seeds of 40. We first took the test for wrong and eased it, which a second reader caught | Fixed, and the test is restored. **A seed in 40 to 75 still fails:** [lossy-leader-stays](bugs/lossy-leader-stays.md) |
-| `StalledRepairTest.aNodeOfAFullCluster…`, `CompactionTest.aFullFollower…`, `LateFixesTest` | Not traced. They have passed since the first session's fixes for full disks | Unchanged. The first two pass seeds 1 to 20 |
+| `StalledRepairTest.aNodeOfAFullCluster…`, `CompactionTest.aFullFollower…`, `LateFixesTest` | Not traced. They have passed since the first stage's fixes for full disks | Unchanged. The first two pass seeds 1 to 20 |
 | `SweepTest.slicesThatAHiccup…` | **Not found** | Unchanged. It passes seeds 1 to 20 |
 | `DrainPaceTest.commitsThatAreSlow…` | [slow-commits-pass-for-queueing](bugs/slow-commits-pass-for-queueing.md), on seed 10 of the first 20 | Fixed. The test is unchanged |
 | `SplittingTest.severalSalesAtOnce…`, `shortBursts…` | The splitting rules, which 0e752a7e and bf02eb13 changed | Unchanged, and passing on seeds 2 to 5 since |
@@ -136,14 +136,14 @@ A review of c79de7e listed where tests, checkers and documents had given way. A 
 
 ### Seeds 2 to 5
 
-In the fourth session the scripted tests of `sim` and `log-tests` ran once on each of seeds 2, 3, 4 and 5, on dcdac2de: 200 classes and 1,509 cases a seed, of which 4, 5, 8 and 6 failed. CI runs seed 1.
+In the fourth stage the scripted tests of `sim` and `log-tests` ran once on each of seeds 2, 3, 4 and 5, on dcdac2de: 200 classes and 1,509 cases a seed, of which 4, 5, 8 and 6 failed. CI runs seed 1.
 Left out were the tests that are tagged slow, `ScaleTest`, and the campaigns (`SeedsTest`, `PlantedBugsTest`, `PastBugsTest`), none of which but the slow ones takes that seed. Later commits did not run on these seeds.
 No failure was a breach of safety, and no test that must fail passed. `DrainPaceTest` passed on all four.
 
 | Test | Seeds | Cause | Now |
 | --- | --- | --- | --- |
-| `LongShutdownSeekTest.aNewGroup…` (two cases) | 2 to 5 | The test. Its group starts at a time, but the checker was not told, and reported a gap when an order had a message from before that start | **Changed:** the group is owed all that was sent after the old burst. The assertions are the same. [Checked](#round-three-fourth-session-a-third-reader) |
-| `ClocksGoBackTest.aStartIsExact…` (three cases) | 3 to 5 | The same. The test itself requires that those earlier messages are not delivered | **Changed** in the same way, for that test alone. [Checked](#round-three-fourth-session-a-third-reader) |
+| `LongShutdownSeekTest.aNewGroup…` (two cases) | 2 to 5 | The test. Its group starts at a time, but the checker was not told, and reported a gap when an order had a message from before that start | **Changed:** the group is owed all that was sent after the old burst. The assertions are the same. [Checked](#round-three-fourth-stage-a-third-reader) |
+| `ClocksGoBackTest.aStartIsExact…` (three cases) | 3 to 5 | The same. The test itself requires that those earlier messages are not delivered | **Changed** in the same way, for that test alone. [Checked](#round-three-fourth-stage-a-third-reader) |
 | `ReliefTest.aKeyOfOverTwice…` | 2 | [shed-to-a-busy-log](bugs/shed-to-a-busy-log.md) | **Open.** Unchanged, with a marked test beside it |
 | `RepeatedSalesTest.smallSales…` (one case) | 2 | [flood-in-a-new-lane](bugs/flood-in-a-new-lane.md) | **Open.** Unchanged, with a marked test beside it |
 | `GuardsTest.aLeaderKeepsTheLead…` | 4 | [needless-hand-over](bugs/needless-hand-over.md) | **Open.** Its body is now shared with a marked test |
@@ -171,7 +171,7 @@ The seven rare mutants, the long soak and fuzzing beyond the corpus were not run
 `RetainedDataIT` has since passed once, whole and unchanged: on 315c4df3, in 1,170 s, on three cores of a crowded machine. A node of 10.2 GB in 8,233 segments restarted in 3.1 s, and was refilled in 192 s.
 The p99 of saves was 95 ms at rest, 61 in the refill and 155 in compaction, which says more of that machine than of Braid. It takes 30 GB of disk, so CI does not run it.
 
-In the fourth session these ran unchanged on 6153070b, on a crowded host. `CheckpointGrowthIT` passed in 627 s and `RunbookIT` in 1,293 s, on four cores, and `SharedRelayIT` in 155 s, on two.
+In the fourth stage these ran unchanged on 6153070b, on a crowded host. `CheckpointGrowthIT` passed in 627 s and `RunbookIT` in 1,293 s, on four cores, and `SharedRelayIT` in 155 s, on two.
 `IdleGroupIT` and one case of `DearRequestsIT` [failed again](bugs/bystanders-on-a-busy-host.md), and are now marked, with the same bodies. Their marks accept any result.
 `LargeSendCopiesTest.whileEveryNodeIsStalledASend…` lost its mark, since [a fix](bugs/question-on-a-cut-link.md) made it pass unchanged. A new and stricter test is marked for what is left.
 
@@ -186,7 +186,7 @@ Each row's last cell is the test that plants a violation.
 | `Majorities.view` | Nothing: it failed seed 61 wrongly. With every volume unmounted it knew of no log, and so of none without a majority | It keeps the newest directory | |
 | The seeds | They judge neither promise 6 nor 9 | `BystanderSeedsTest` does, on 12 seeds each (100 passed once): random sales and merges, and eight kinds of nuisance by other clients. It has **no fault of a node**, and computing is free. The campaign of faults still judges neither, since its disks and networks alone can take 50 ms | By hand: with no quick alarm in `HotLaneDetector` or `FloodDetector`, 4 seeds of 12 fail; with no catch of a malformed frame, 6 |
 | The check's G2.1 | A gap before any message that was acknowledged after a failure, if its producer calls `resume` | Only if it was also sent within 0.25 s of that failure or later, and not delivered before it. A tester read the first half of this | `selftest.py` |
-| `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first session | `theSeedsCatchASecondCopyUnderANewId` |
+| `ThreadedScenario.checkOrder` | Second copies under new IDs | By contents, since the first stage | `theSeedsCatchASecondCopyUnderANewId` |
 | `SimWorker.watchContactWith` | Overlapping calls, if any node missed the worker for 1.6 s | Only if the leader of either call's lane did, for 1.8 s. A worker that is heard only through a tunnel still counts as missed | `OverlappingCallsTest` |
 | `Measure.growthIn` | Growth under 25% | Only what chance explains, or under 10% (2% for a node's heap). The old leak shows after 600 days; CI's 72 are too few | `MeasureTest` |
 | Runner: `Excuses.cover` | A wait of any length | One that ends within 5 s of its excuse. A log with no majority now excuses its own lanes | `TimelinessTest` |
@@ -243,7 +243,7 @@ The runner's and the audit's new rules have now met real faults, on three crowde
 | `Clicks.enlargeDisks` | **Restored:** deleted, so nobody gives space back after a disk is lost | [full-follower-and-a-lost-one](bugs/full-follower-and-a-lost-one.md) is fixed as far as the seeds reach. No seed is counted apart |
 | `Clicks.RESERVE_BYTES`, `send` | **Restored:** the reserve is 2 MiB again, and 1.5 may be used. The messages keep their later size, 60 KB | Seed 3794 of 6,000 then failed: [batches-into-the-reserve](bugs/batches-into-the-reserve.md) |
 
-## Round three: storage, third session (checked at the end of this page)
+## Round three: storage, third stage (checked at the end of this page)
 
 | Test | Change | Why |
 | --- | --- | --- |
@@ -653,7 +653,7 @@ Slow tests, which include most reproductions on real processes and `EndlessElect
 | `DiskLosses.review` | No longer waits a second after the cluster is whole | Stricter: `false-in-sync` is fixed |
 | `healthy-after-a-failed-restart.sh` | It waits with `health --node ID`, where the tester's first version had `health` | It follows the runbook, which changed |
 
-## Round three, first session: a second reader
+## Round three, first stage: a second reader
 
 Someone who wrote none of the changes read their diffs, from f2b069a to fa3521d6, and ran none of the tests.
 After this reading, `Shoppers` got its old producers back, with the one that resends beside them.
@@ -683,15 +683,15 @@ After this reading, `Shoppers` got its old producers back, with the one that res
 
 In the other changed files, the removed lines are marks, comments and imports. I read every hunk that removes code, but not every pure addition, nor `RetryInAFullBufferIT` and `healthy-after-a-failed-restart.sh` against their testers' versions.
 
-## Round three, third session: a second reader
+## Round three, third stage: a second reader
 
 Someone who wrote none of it read what 315c4df3 to 34ee2840 removes or alters in tests and checkers, and the new marks. `bench`, `audit` and `workloads` did not change.
 **I ran only** `check/selftest.py` and the three trials that say "Run". The rest is read, and I did not repeat the figures in the rows above. Of the new tests I read those that are named here, and not all.
 
 | Change | Verdict |
 | --- | --- |
-| `Restarts`, `KnownStops`, `WriteProbes` | Narrower than before, but **wider than the bug now is**. They do not ask whether a pledge should have ended the wait, so a seed in which one fails is counted apart. Run: with the old `KnownStops` back, `aReplicaThatInquiresAgain…` still passes beside a destroyed node, so no kept test holds that narrowing. **Since [narrowed, and held by a test](#round-three-fourth-session-the-seeds-excuses).** |
-| `Bonds` | A new excuse, for a listed bug, and its row is true. No test plants a violation. It excuses a bond that should have been released long before the controller went. **Since [narrowed, with a planted violation](#round-three-fourth-session-the-seeds-excuses).** |
+| `Restarts`, `KnownStops`, `WriteProbes` | Narrower than before, but **wider than the bug now is**. They do not ask whether a pledge should have ended the wait, so a seed in which one fails is counted apart. Run: with the old `KnownStops` back, `aReplicaThatInquiresAgain…` still passes beside a destroyed node, so no kept test holds that narrowing. **Since [narrowed, and held by a test](#round-three-fourth-stage-the-seeds-excuses).** |
+| `Bonds` | A new excuse, for a listed bug, and its row is true. No test plants a violation. It excuses a bond that should have been released long before the controller went. **Since [narrowed, with a planted violation](#round-three-fourth-stage-the-seeds-excuses).** |
 | `PledgeTest` | Its row is true. Run: with the second start, one case of five fails. If the first B is kept, that log waits for an intact disk. So that case was wrong, but **the other four pass with the second start, and should have it back**. The class is slow, and CI does not run it. **Both were put right in 82f22952.** |
 | The check's B4 | Weaker for a storm that leaves no lane at 90%, and stricter by the surge: fair. **"Must add a level" is not quite true.** Run: a surge passes with no split in it if its lanes already differ in depth. The self-test's damage makes them equal first. Such a key is two deep, as the old rule asked |
 | The check's B6 | Looser only where the old rule could not judge. Fair |
@@ -711,7 +711,7 @@ Someone who wrote none of it read what 315c4df3 to 34ee2840 removes or alters in
 - [node-newer-than-the-backup](bugs/node-newer-than-the-backup.md), a loss: "the harm is still possible" after 10 s without a controller.
 - [held-across-a-gap](bugs/held-across-a-gap.md): a send just before the callback may still follow the gap. [buffer-overrun](bugs/buffer-overrun.md): two cases still hold more.
 - [burst-across-a-step](bugs/burst-across-a-step.md): 1 run in 40, not traced. [large-send-is-hedged](bugs/large-send-is-hedged.md): smaller sends. [sealed-lanes-have-no-limit](bugs/sealed-lanes-have-no-limit.md): in a cluster that is three quarters full.
-- From earlier sessions, found by a search for such words: [hung-behind-a-failure](bugs/hung-behind-a-failure.md), [full-queues-are-unfair](bugs/full-queues-are-unfair.md), [overtaken-commands](bugs/overtaken-commands.md) and [large-segments-on-full-disks](bugs/large-segments-on-full-disks.md).
+- From earlier stages, found by a search for such words: [hung-behind-a-failure](bugs/hung-behind-a-failure.md), [full-queues-are-unfair](bugs/full-queues-are-unfair.md), [overtaken-commands](bugs/overtaken-commands.md) and [large-segments-on-full-disks](bugs/large-segments-on-full-disks.md).
 
 **The eased tests.** Each row of that review now has an account above. For rows whose code has not changed, I relied on the last reader and on searches of the code.
 The tests are restored, replaced or marked, with the reservations here. The excuses are narrower, and the sentences are taken back. **The work is not finished:**
@@ -720,7 +720,7 @@ The tests are restored, replaced or marked, with the reservations here. The excu
 - `DearRequestsIT` and `IdleGroupIT` failed, and `CheckpointGrowthIT` timed out. None is traced or marked. Nor is the check's B4 in `eras`. Six of the sixteen slow classes are outside CI, and the rare mutants were not run.
 - No healthy run has passed the audit's narrowed times. No seed with faults judges promise 6 or 9.
 
-## Round three, fourth session: writes
+## Round three, fourth stage: writes
 
 | Test | Change | Why |
 | --- | --- | --- |
@@ -729,7 +729,7 @@ The tests are restored, replaced or marked, with the reservations here. The excu
 | The simulator's `Calls` | It tells sub-keys apart by their names, and not by their positions | Two that shared a position were taken for one, which failed the scorecard's `remote-calls` in 13 seeds of 30. The same sub-key always has the same name, so every real overlap is still caught. See `OverlappingCallsTest.subKeysThatShare…` |
 | `SlowNetworkTest.aLeaderGivesWayThoughItsLoopRunsLate` | Deleted | It was `aNodeThatStallsBriefly…` line for line. That one stays, and has lost its mark: [the bug](bugs/stutter-hides-a-narrow-uplink.md) is fixed |
 
-## Round three, fourth session: a second reader
+## Round three, fourth stage: a second reader
 
 Someone who wrote none of it read what 6153070b to dcdac2de alters in the tests, the simulator's checkers and `check/`, and the main code beside it. Nothing was built or run.
 
@@ -754,21 +754,21 @@ One doubt about the main code, from reading alone. `Controller.apply` notes the 
 If its peers take their new epochs during that replay, it later counts only its own restart, and keeps [pledges that it should release](bugs/released-pledge-returns.md). It should note them only once it has joined.
 [That is fixed](bugs/pledge-returns-unnoticed.md). Nothing else was found that could lose, repeat or reorder a message.
 
-## Round three, fourth session: the check
+## Round three, fourth stage: the check
 
 | Test | Change | Why |
 | --- | --- | --- |
-| The check's `backups` and `hangs` | New timetables | They have the requests and faults of this session's bugs: a backup with pledges in it, one that is copied over its folder, a drained node that is emptied, hung calls behind failing ones, `stats()` under the monitor, and slow syncs |
+| The check's `backups` and `hangs` | New timetables | They have the requests and faults of this stage's bugs: a backup with pledges in it, one that is copied over its folder, a drained node that is emptied, hung calls behind failing ones, `stats()` under the monitor, and slow syncs |
 | The check's `pledges` and `eras` | **Stricter.** Each has one more step at its end: a restart beside a hung disk, and a seek to two days ahead | They are cases of [restart-beside-an-outage](bugs/restart-beside-an-outage.md) and [future-start-is-refused](bugs/future-start-is-refused.md), so they fail while those are open |
 | The check's D3 | As strict for every old group. In the new group `hanging`, a call may overlap one that began over 0.9 s before it | Its `handlerTimeout` is 1 s, and D3 grants that. The self-test has three damages for the edges of this |
 
-## Round three, fourth session: `stats()` no longer waits
+## Round three, fourth stage: `stats()` no longer waits
 
 | test | change | why |
 | --- | --- | --- |
 | `OutOfMemoryAtTheFirstMapIT` | To wait until the loop has taken the backlog, it aborts its first producer behind it, and waits for a send of that one to fail. Its workload and assertions are the same | It used `stats()` for that, which [no longer waits](bugs/stats-of-another-producer.md) |
 
-## Round three, fourth session: a third reader
+## Round three, fourth stage: a third reader
 
 Someone who wrote none of it read what 3d52f4ff to fab29f85 alters in existing tests, the simulator's checkers and `check/`, and the main code of that range. Nothing was built or run. **No change is weaker without cover.**
 
@@ -790,14 +790,14 @@ Nothing was found in the main code that could lose, repeat or reorder a message.
 
 At fab29f85 the protocol's number was 4, as at 6153070b, though `Heartbeat`, `Update` and `Echo` had new layouts and `Change` a new tag. Such nodes would greet each other, and then misread those frames. The number should rise.
 
-## Round three, fourth session: a backup of c79de7e
+## Round three, fourth stage: a backup of c79de7e
 
 | test | change | why |
 | --- | --- | --- |
 | `OldBackupTest` | **Stricter.** It lost its mark, and kept its body | [Its bug](bugs/newer-than-an-old-backup.md) is fixed |
 | `DownAtTheBackupTest`, `newer-than-an-old-backup.sh` | Only additions: two tests, one of them marked, and the case `early` | [missed-node-starts-with-the-rest](bugs/missed-node-starts-with-the-rest.md), and a folder with no terms that starts with the restored nodes |
 
-## Round three, fourth session: the last changes
+## Round three, fourth stage: the last changes
 
 | Test | Change | Why |
 | --- | --- | --- |

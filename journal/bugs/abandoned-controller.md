@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: a reviewer's reading, in the third session
+- Found by: a reviewer's reading
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: open
 - Class: Delays
-- Found by: `DearRequestsIT` and `IdleGroupIT`, in two sessions
+- Found by: `DearRequestsIT` and `IdleGroupIT`
 
 ## How it showed
 
@@ -14,7 +14,7 @@ Each ran once, unchanged, on 6153070b, and `DearRequestsIT` once more on two cor
 | `DearRequestsIT` | 4 | 39% | **1 of 5 failed.** Beside long lists in refused calls, a payment waited 19.5 s, and the median 8.5 s. One node was taken for down three times |
 | `DearRequestsIT` | 2 | 21%, but 3% in that case | Passed |
 
-The session before, the same case of `DearRequestsIT` waited 9.5 s, and the group with a worker gave 756 ms.
+Earlier, the same case of `DearRequestsIT` waited 9.5 s, and the group with a worker gave 756 ms.
 
 On 3 cores of a machine with a load of about 70, `IdleGroupIT` has since run once more. The p99 was 8 to 10 ms with no group, beside a forgotten one, and beside a new one with no worker.
 **With a worker it was 121 ms,** so that case is not the host's doing. It has not been traced.

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: a tester of the second session, attacking the fix of [gap-after-out-of-memory](gap-after-out-of-memory.md)
+- Found by: a tester, attacking the fix of [gap-after-out-of-memory](gap-after-out-of-memory.md)
 
 ## How it showed
 

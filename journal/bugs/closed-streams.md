@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: a tester of the clients, in the second session
+- Found by: a tester of the clients
 
 ## How it showed
 

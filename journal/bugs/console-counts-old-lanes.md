@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: `PageTest`, which failed once on a busy machine in the fourth session
+- Found by: `PageTest`, which failed once on a busy machine
 
 ## How it showed
 

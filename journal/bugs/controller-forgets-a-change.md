@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Loss
-- Found by: the developer of [released-pledge-returns](released-pledge-returns.md), in the fourth session
+- Found by: the developer of [released-pledge-returns](released-pledge-returns.md)
 
 ## How it showed
 

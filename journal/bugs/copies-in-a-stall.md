@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: a lead of the second session
+- Found by: following a lead
 
 ## How it showed
 

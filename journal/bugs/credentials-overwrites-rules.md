@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Crashes and holes
-- Found by: a tester of the operator's tools, in the first session
+- Found by: a tester of the operator's tools
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: a reader, in the second session
+- Found by: a reader
 
 ## How it showed
 

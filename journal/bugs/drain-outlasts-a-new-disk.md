@@ -2,7 +2,7 @@
 
 - Status: not a bug
 - Class: Wrong answers
-- Found by: a tester of the operator's tools, in the third session
+- Found by: a tester of the operator's tools
 
 ## How it showed
 

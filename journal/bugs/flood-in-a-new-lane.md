@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: running `RepeatedSalesTest` with `-Dbraid.seed=2`, in the fourth session
+- Found by: running `RepeatedSalesTest` with `-Dbraid.seed=2`
 
 ## How it showed
 

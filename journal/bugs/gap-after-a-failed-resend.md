@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: a lead of the first session, reproduced in the second
+- Found by: following a lead, and later reproduced
 
 ## How it showed
 

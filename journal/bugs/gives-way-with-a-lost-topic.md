@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: a tester of the fix of [released-pledge-returns](released-pledge-returns.md), in the fourth session
+- Found by: a tester of the fix of [released-pledge-returns](released-pledge-returns.md)
 
 ## How it showed
 

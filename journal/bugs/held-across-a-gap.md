@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: `testing/audit/run`, on starved cores, in the third session
+- Found by: `testing/audit/run`, on starved cores
 
 ## How it showed
 

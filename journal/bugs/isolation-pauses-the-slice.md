@@ -2,7 +2,7 @@
 
 - Status: open
 - Class: Delays
-- Found by: a tester who attacked the fixes to groups, in the first session
+- Found by: a tester who attacked the fixes to groups
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: a tester of the second session, beside [healthy-nodes-give-way](healthy-nodes-give-way.md)
+- Found by: a tester, beside [healthy-nodes-give-way](healthy-nodes-give-way.md)
 
 ## How it showed
 

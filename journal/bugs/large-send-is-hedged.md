@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: following a lead of the second session
+- Found by: following a lead
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: the check of the promises (`mounts`), in the fourth session
+- Found by: the check of the promises (`mounts`)
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: a tester of the second session, attacking the fix of [gap-at-the-first-map](gap-at-the-first-map.md)
+- Found by: a tester, attacking the fix of [gap-at-the-first-map](gap-at-the-first-map.md)
 
 ## How it showed
 

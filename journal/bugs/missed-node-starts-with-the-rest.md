@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: a tester of the core, late in the fourth session
+- Found by: a tester of the core
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: running `GuardsTest` with `-Dbraid.seed=4`, in the fourth session
+- Found by: running `GuardsTest` with `-Dbraid.seed=4`
 
 ## How it showed
 

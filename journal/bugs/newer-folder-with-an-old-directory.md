@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: a developer's attack on [node-newer-than-the-backup](node-newer-than-the-backup.md), in the fourth session
+- Found by: a developer's attack on [node-newer-than-the-backup](node-newer-than-the-backup.md)
 
 ## How it showed
 

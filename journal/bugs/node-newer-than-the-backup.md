@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Loss
-- Found by: a tester of the operator's tools, in the third session
+- Found by: a tester of the operator's tools
 
 ## How it showed
 
@@ -21,7 +21,7 @@ Each term of the controller now begins with a random number, and the directory k
 A first fix went by whether the node had ever been admitted, and missed the second case. The next missed a node that was retired before the backup, and had booted since: the directory remembers its disk, which now counts as not admitted once it has been drained.
 And a folder that did not know the restored controller's disk ignored its notice to stop. That notice is now taken from a stranger too, and any node reports a stranger to the controller.
 
-The fourth session closed what was left:
+The fourth stage closed what was left:
 
 - A node that had had no controller for 10 s took a stranger's directory, unless it had already heard of the restored controller. It now takes one only from a stranger whose own controller answers. Time alone lets nothing in.
 - No node takes a directory that does not follow on from its own (`Update.forksFrom`). A late update was compared only at its start, and is now compared as far as both go.

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Loss
-- Found by: a tester of the clients, in the first session
+- Found by: a tester of the clients
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: running `SlowNetworkTest` with `-Dbraid.seed=5`, in the fourth session
+- Found by: running `SlowNetworkTest` with `-Dbraid.seed=5`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Loss
-- Found by: a tester's attack on the first fix of [released-pledge-returns](released-pledge-returns.md), and a reviewer's reading, in the fourth session
+- Found by: a tester's attack on the first fix of [released-pledge-returns](released-pledge-returns.md), and a reviewer's reading
 
 ## How it showed
 

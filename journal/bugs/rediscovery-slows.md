@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: the second session's check
+- Found by: the check
 
 ## How it showed
 

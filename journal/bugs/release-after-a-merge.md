@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: a tester of the clients, in the third session
+- Found by: a tester of the clients
 
 ## How it showed
 

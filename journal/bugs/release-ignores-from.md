@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: reading the code in the first session, and reproduced in the second
+- Found by: reading the code, and later reproduced
 
 ## How it showed
 

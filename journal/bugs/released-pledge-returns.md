@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Loss
-- Found by: a tester of the core, in the fourth session. [The pledge](../pledges.md) brought it
+- Found by: a tester of the core. [The pledge](../pledges.md) brought it
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Loss
-- Found by: a tester's attack on [the pledge](restart-beside-an-outage.md), which had brought it in the same session
+- Found by: a tester's attack on [the pledge](restart-beside-an-outage.md), which had just brought it
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: a lead of the second session, reproduced in the third
+- Found by: following a lead, and later reproduced
 
 ## How it showed
 

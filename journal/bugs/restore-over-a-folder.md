@@ -2,11 +2,11 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: a tester of the operator's tools, in the third session
+- Found by: a tester of the operator's tools
 
 ## How it showed
 
-A backup was copied over folders that had not been emptied. Every replica then said that it had lost data, and waited for an intact disk, which was not the trouble. The third session only added a sentence to the runbook.
+A backup was copied over folders that had not been emptied. Every replica then said that it had lost data, and waited for an intact disk, which was not the trouble. The third stage only added a sentence to the runbook.
 
 ## Cause
 

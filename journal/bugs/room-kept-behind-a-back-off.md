@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: a developer who was settling a lead about evictions, in the fourth session
+- Found by: a developer who was settling a lead about evictions
 
 ## How it showed
 

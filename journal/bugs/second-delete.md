@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: a tester's lead in the first session, reproduced in the second
+- Found by: a tester's lead, and later reproduced
 
 ## How it showed
 

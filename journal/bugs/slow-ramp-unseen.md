@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: tracing a test that passed only on some seeds, in the second session
+- Found by: tracing a test that passed only on some seeds
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: open
 - Class: Stops
-- Found by: the developer who fixed [snapshot-among-strangers](snapshot-among-strangers.md), in the fourth session
+- Found by: the developer who fixed [snapshot-among-strangers](snapshot-among-strangers.md)
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: the check and a tester, in round three's second session
+- Found by: the check and a tester
 
 ## How it showed
 

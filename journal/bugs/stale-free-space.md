@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: the check of the promises (G1.7, in `testing/check/run tight`), in the fourth session
+- Found by: the check of the promises (G1.7, in `testing/check/run tight`)
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Crashes and holes
-- Found by: a tester, in the second session
+- Found by: a tester
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: a tester of the client, in the fourth session
+- Found by: a tester of the client
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: a tester of the clients, in the fourth session
+- Found by: a tester of the clients
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Crashes and holes
-- Found by: a tester of the clients, in the fourth session. It was left of [silent-after-out-of-memory](silent-after-out-of-memory.md)
+- Found by: a tester of the clients. It was left of [silent-after-out-of-memory](silent-after-out-of-memory.md)
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: the seeds, after the fix of [no-new-connections](no-new-connections.md), which brought it in the same session
+- Found by: the seeds, after the fix of [no-new-connections](no-new-connections.md), which had just brought it
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: the check, in the fourth session
+- Found by: the check
 
 ## How it showed
 

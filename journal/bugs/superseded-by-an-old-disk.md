@@ -2,7 +2,7 @@
 
 - Status: open
 - Class: Stops
-- Found by: a tester's reading in round three's first session
+- Found by: a tester's reading
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Loss
-- Found by: Spin, once [pledge.pml](../../testing/models/pledge.pml) allowed a pledge after a fault, in the fourth session
+- Found by: Spin, once [pledge.pml](../../testing/models/pledge.pml) allowed a pledge after a fault
 
 ## How it showed
 

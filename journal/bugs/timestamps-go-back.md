@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: the check, in the third session
+- Found by: the check
 
 ## How it showed
 

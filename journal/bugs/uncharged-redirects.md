@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: a tester in round three's first session, who once saw another topic wait 9 s
+- Found by: a tester, who once saw another topic wait 9 s
 
 ## How it showed
 

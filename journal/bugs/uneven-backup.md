@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Loss
-- Found by: a tester of the core, in the second session
+- Found by: a tester of the core
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Delays
-- Found by: the developer who fixed [failing-message-takes-the-buffer](failing-message-takes-the-buffer.md), in the fourth session
+- Found by: the developer who fixed [failing-message-takes-the-buffer](failing-message-takes-the-buffer.md)
 
 ## How it showed
 

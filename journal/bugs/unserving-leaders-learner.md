@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Stops
-- Found by: a tester's reading in round three's second session
+- Found by: a tester's reading
 
 ## How it showed
 

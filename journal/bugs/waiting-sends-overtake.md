@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: a tester of the clients' fixes, in the fourth session, who also wrote the fix
+- Found by: a tester of the clients' fixes, who also wrote the fix
 
 ## How it showed
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Commands that once answered wrongly.
+# Checks that some commands do not answer wrongly.
 #
 #   more-small-false-answers.sh CHECKOUT key|mark|hot|copy|control
 #

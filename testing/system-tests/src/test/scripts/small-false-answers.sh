@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Commands that once ended with 0, having said or done something false. Each line that begins FALSE is one.
+# Looks for commands that end with 0, having said or done something false. Each line that begins FALSE is one.
 #
 #   count    'topic list' counts a lane whose leader is silent as empty, with no "or more" (TopicRow.of)
 #   down     'cluster down' stops nothing if the folder is named through a link (LocalNode.findProcess)

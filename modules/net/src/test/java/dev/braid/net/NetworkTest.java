@@ -68,7 +68,7 @@ class NetworkTest {
         dial(address, frames), frames.stream().map(twice).map(ByteWriter::finish).toList());
   }
 
-  /** A node once crashed in a sort whose key followed the clock. */
+  /** A sort whose key followed the clock would crash the node. */
   @Test
   void aNodesClockStandsStillWithinATaskAndOnlyThere() throws Exception {
     Loop loop = node.host().loop();

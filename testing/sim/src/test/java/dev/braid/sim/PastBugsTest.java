@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Ordinary seeds must find each bug that the fault generator once missed. */
+/** Ordinary seeds must find each of these bugs when it is planted. */
 class PastBugsTest {
   static Stream<PastBug> bugs() {
     return Stream.of(PastBug.values())

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Four commands that once ended with 0, and had said or done something false. */
+/** Four commands that must not end with 0 after saying or doing something false. */
 @Tag("slow")
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
 class SmallFalseAnswersIT {

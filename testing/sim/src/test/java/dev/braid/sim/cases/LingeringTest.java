@@ -35,7 +35,7 @@ class LingeringTest {
     assertThat(sale.acknowledgements().since(settled).p99()).isLessThan(12);
   }
 
-  /** A lingering send once made its lane look overdue, so the next waited for it, and lingered. */
+  /** If a lingering send made its lane look overdue, the next would wait for it, and linger. */
   @Test
   void onBusyBrokersASplitKeyLingersOnceAndNoOtherKeyDoes() {
     startSale(SMALL_BROKERS);

@@ -346,7 +346,7 @@ class SplittingTest {
     return sale;
   }
 
-  /** Its slope is lost in chance over 50 ms, and it used to split only once its worker was full. */
+  /** Its slope is lost in chance over 50 ms, yet it must split before its worker is full. */
   @Test
   void aRampInASlowLaneSplitsBeforeItsLaneMatesWait() {
     Shop shop = new Shop(3, 3);
