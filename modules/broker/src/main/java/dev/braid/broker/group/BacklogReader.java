@@ -112,12 +112,12 @@ final class BacklogReader {
     return false;
   }
 
-  private boolean read(List<SliceSender> pack, long limit) {
-    long from = pack.getFirst().sent();
+  private boolean read(List<SliceSender> scan, long limit) {
+    long from = scan.getFirst().sent();
     long owedFrom = delivery.start.offset();
     if (from < owedFrom) {
       // The group starts at a later time, so there is nothing to read before that.
-      List<SliceSender> senders = inRangeOrder(pack);
+      List<SliceSender> senders = inRangeOrder(scan);
       long to = Math.min(owedFrom, limit);
       senders.forEach(sender -> sender.onAsked(to, 0));
       var skip = message(senders, from, to, PageRequest.SKIP_ALL, MOST_READ_BYTES);
@@ -127,34 +127,34 @@ final class BacklogReader {
     Stretch stretch = runs().stretchAt(from).orElse(null);
     int node =
         stretch != null && stretch.end() > from
-            ? sources.choose(stretch, mayShare(pack))
+            ? sources.choose(stretch, mayShare(scan))
             : Ids.NO_NODE;
     if (node == Ids.NO_NODE) {
       return false;
     }
     double offsetsInPage =
-        pack.stream()
+        scan.stream()
             .mapToDouble(sender -> sender.pageBytes() / sender.share.bytesPerOffset(stretch))
             .min()
             .orElseThrow();
     long offsets = Math.min(stretch.end(), limit) - from;
     // A dropped page is sent again whole. A part of it would take the room kept for all of it.
     long dropped =
-        pack.stream().mapToLong(it -> it.resendTimer.droppedTo()).max().orElseThrow() - from;
+        scan.stream().mapToLong(it -> it.resendTimer.droppedTo()).max().orElseThrow() - from;
     long to = from + Math.clamp(Math.max((long) offsetsInPage, dropped), 1, offsets);
     int bytes =
         dropped > offsetsInPage
-            ? Math.min(MOST_READ_BYTES, pack.size() * PageRequest.PAGE_BYTES)
+            ? Math.min(MOST_READ_BYTES, scan.size() * PageRequest.PAGE_BYTES)
             : MOST_READ_BYTES;
-    List<SliceSender> senders = inRangeOrder(pack);
+    List<SliceSender> senders = inRangeOrder(scan);
     senders.forEach(sender -> sender.onAsked(to, sender.share.bytesPerOffset(stretch)));
     begin(
         message(senders, from, to, delivery.sinceMillis, bytes), senders, node, stretch.runBytes());
     return true;
   }
 
-  private static List<SliceSender> inRangeOrder(List<SliceSender> pack) {
-    return pack.stream().sorted(Comparator.comparingLong(sender -> sender.range.start())).toList();
+  private static List<SliceSender> inRangeOrder(List<SliceSender> scan) {
+    return scan.stream().sorted(Comparator.comparingLong(sender -> sender.range.start())).toList();
   }
 
   private void begin(PeerMessage.ReadFor message, List<SliceSender> senders, int node, long bytes) {
@@ -183,8 +183,8 @@ final class BacklogReader {
   }
 
   /** A follower's page must not overtake the news of its slice: the worker would drop it. */
-  private boolean mayShare(List<SliceSender> pack) {
-    return isOld(pack.getFirst()) && pack.stream().allMatch(SliceSender::isKnownToWorker);
+  private boolean mayShare(List<SliceSender> scan) {
+    return isOld(scan.getFirst()) && scan.stream().allMatch(SliceSender::isKnownToWorker);
   }
 
   void onWasRead(PeerMessage.WasRead answer) {

@@ -72,7 +72,7 @@ final class DeadLetters {
   }
 
   /** A slice that covers a replaying sub-key delivers its dead letters. */
-  Optional<SliceSender> replayFlowOf(Slice slice, boolean inherited) {
+  Optional<SliceSender> replaySenderOf(Slice slice, boolean inherited) {
     Optional<ParkedSubKey> replaying = parking().replayingIn(slice.range());
     check(replaying.isEmpty() || slice.range().width() == 1, "a replay has a slice of its own");
     return replaying.map(
@@ -127,7 +127,7 @@ final class DeadLetters {
 
   private void beginReplay(ParkedSubKey parked) {
     long position = parked.subKey().position();
-    SliceSender sender = delivery.flowAt(position);
+    SliceSender sender = delivery.senderAt(position);
     boolean hasRoom =
         sender.range.width() == 1 || delivery.isolatedSlices() < 2 * Failures.MAX_ISOLATED_SLICES;
     if (sender.isActive() && !(sender instanceof ReplaySender) && hasRoom) {

@@ -71,7 +71,7 @@ public final class DeliveryManager {
       LeaderContext context, WorkerRegistry registry, ToDoubleFunction<Lane> messagesPerSecond) {
     this.context = context;
     this.registry = registry;
-    this.gate = new ParentGate(context, this::feedOf);
+    this.gate = new ParentGate(context, this::deliveryOf);
     this.recalls = new Recalls(context, registry);
     this.throttle = new BacklogThrottle(context);
     this.deadLetterTopics = new DeadLetterTopics(context);
@@ -80,11 +80,11 @@ public final class DeliveryManager {
     this.leases = new LeaseRenewer(context, balancer);
   }
 
-  private LaneDelivery feedOf(long lane, int group) {
+  private LaneDelivery deliveryOf(long lane, int group) {
     return byLane.getOrDefault(lane, Map.of()).get(group);
   }
 
-  private Collection<LaneDelivery> feedsOf(long lane) {
+  private Collection<LaneDelivery> deliveriesOf(long lane) {
     return byLane.getOrDefault(lane, Map.of()).values();
   }
 
@@ -103,7 +103,7 @@ public final class DeliveryManager {
    * that more groups cost no more.
    */
   public void onTraced(Lane lane, Trace trace) {
-    List<LaneDelivery> live = new ArrayList<>(feedsOf(lane.id()));
+    List<LaneDelivery> live = new ArrayList<>(deliveriesOf(lane.id()));
     live.removeIf(delivery -> !delivery.members().isLive());
     if (live.isEmpty()) {
       context.traces().finish(trace);
@@ -116,7 +116,7 @@ public final class DeliveryManager {
   public void start() {
     sync(context.lanes().all().stream().map(Lane::id).toList(), true);
     for (PeerMessage.Hung hung : registry.hungIn(context.log())) {
-      LaneDelivery delivery = feedOf(hung.lane(), hung.group().id());
+      LaneDelivery delivery = deliveryOf(hung.lane(), hung.group().id());
       if (delivery != null) {
         delivery.failures.inherit(hung);
       }
@@ -156,14 +156,14 @@ public final class DeliveryManager {
 
   private void sync(Collection<Long> lanes, boolean inherited) {
     for (long lane : lanes) {
-      endFeedsOf(lane);
-      context.lanes().find(lane).ifPresent(it -> syncFeedsOf(it, inherited));
+      endDeliveriesOf(lane);
+      context.lanes().find(lane).ifPresent(it -> syncDeliveriesOf(it, inherited));
       gate.answer(lane);
     }
   }
 
-  private void endFeedsOf(long lane) {
-    for (LaneDelivery delivery : List.copyOf(feedsOf(lane))) {
+  private void endDeliveriesOf(long lane) {
+    for (LaneDelivery delivery : List.copyOf(deliveriesOf(lane))) {
       if (context.lanes().get(lane) == null || delivery.cursor() == null) {
         LaneDelivery.end(delivery.senders(), byGrant, recalls);
         frontier.remove(delivery);
@@ -174,16 +174,16 @@ public final class DeliveryManager {
     byLane.remove(lane, Map.of());
   }
 
-  private void syncFeedsOf(Lane lane, boolean inherited) {
+  private void syncDeliveriesOf(Lane lane, boolean inherited) {
     for (GroupInfo group : context.lanes().catalog().groups()) {
-      if (lane.cursor(group.id()) != null && feedOf(lane.id(), group.id()) == null) {
+      if (lane.cursor(group.id()) != null && deliveryOf(lane.id(), group.id()) == null) {
         LaneDelivery delivery =
             new LaneDelivery(context, registry, throttle, deadLetterTopics, lane, group);
         byLane.computeIfAbsent(lane.id(), _ -> new LinkedHashMap<>()).put(group.id(), delivery);
         frontier.add(delivery);
       }
     }
-    for (LaneDelivery delivery : feedsOf(lane.id())) {
+    for (LaneDelivery delivery : deliveriesOf(lane.id())) {
       delivery.sync(byGrant, recalls, inherited);
       frontier.update(delivery);
       if (delivery.cursor().parking().awaitsChildren()) {
@@ -287,7 +287,7 @@ public final class DeliveryManager {
   }
 
   public void perform(Operation.OnCursor operation, Consumer<Result> done) {
-    LaneDelivery delivery = feedOf(operation.lane(), operation.group());
+    LaneDelivery delivery = deliveryOf(operation.lane(), operation.group());
     if (delivery == null) {
       done.accept(
           Result.Failed.of(
@@ -320,7 +320,7 @@ public final class DeliveryManager {
   }
 
   public void onFinished(PeerMessage.Finished finished) {
-    LaneDelivery child = feedOf(finished.child(), finished.group());
+    LaneDelivery child = deliveryOf(finished.child(), finished.group());
     if (child != null) {
       gate.onFinished(child, finished);
     }
@@ -337,7 +337,7 @@ public final class DeliveryManager {
     switch (message) {
       case PeerMessage.AwaitInherited question -> gate.onAwaitInherited(from, question);
       case PeerMessage.Inherited it ->
-          Optional.ofNullable(feedOf(it.parent(), it.group()))
+          Optional.ofNullable(deliveryOf(it.parent(), it.group()))
               .ifPresent(delivery -> delivery.deadLetters.onInherited(it.child()));
       case PeerMessage.AppendDeadLetters append -> deadLetterTopics.onAppend(from, append, intake);
       case PeerMessage.ReadDeadLetters read -> deadLetterTopics.onRead(from, read, reader);
@@ -346,7 +346,7 @@ public final class DeliveryManager {
   }
 
   public void onWasRead(PeerMessage.WasRead read) {
-    LaneDelivery delivery = feedOf(read.lane(), read.group());
+    LaneDelivery delivery = deliveryOf(read.lane(), read.group());
     if (delivery != null) {
       delivery.backlog.onWasRead(read);
     }
@@ -357,7 +357,7 @@ public final class DeliveryManager {
    */
   public Readers readersOf(Lane lane, boolean ifHelped) {
     Readers slowest = Readers.NONE;
-    for (LaneDelivery delivery : feedsOf(lane.id())) {
+    for (LaneDelivery delivery : deliveriesOf(lane.id())) {
       GroupMembers members = delivery.members();
       if (members.lastingCostNanos() > slowest.costNanos()
           && (!ifHelped || (members.couldRead(extraLanes(lane)) && !delivery.isStuck()))) {
@@ -379,9 +379,9 @@ public final class DeliveryManager {
    * position, with {@code more} messages. One message in hand is no queue.
    */
   public boolean hasQueue(Lane lane, long position, long more, long nanos) {
-    for (LaneDelivery delivery : feedsOf(lane.id())) {
+    for (LaneDelivery delivery : deliveriesOf(lane.id())) {
       long costNanos = delivery.members().costNanos();
-      long work = delivery.flowAt(position).workNanos();
+      long work = delivery.senderAt(position).workNanos();
       if (work < KEEPING_UP_NANOS
           && costNanos < KEEPING_UP_NANOS / 4
           && work + more * costNanos > Math.max(nanos, costNanos)) {
@@ -393,7 +393,7 @@ public final class DeliveryManager {
 
   /** Whether every live group is at the lane's end, or nearly. */
   public boolean areCaughtUp(Lane lane) {
-    return liveFeedsOf(lane).allMatch(DeliveryManager::isCaughtUp);
+    return liveDeliveriesOf(lane).allMatch(DeliveryManager::isCaughtUp);
   }
 
   /**
@@ -407,7 +407,7 @@ public final class DeliveryManager {
   public OptionalLong mergeCostNanos(Lane lane, int mostExtraLanes) {
     int extra = extraLanes(lane);
     List<GroupMembers> keepingUp =
-        liveFeedsOf(lane).filter(DeliveryManager::isCaughtUp).map(LaneDelivery::members).toList();
+        liveDeliveriesOf(lane).filter(DeliveryManager::isCaughtUp).map(LaneDelivery::members).toList();
     boolean mayMerge =
         areCaughtUp(lane)
             || 2 * extra >= mostExtraLanes
@@ -418,8 +418,8 @@ public final class DeliveryManager {
         : OptionalLong.empty();
   }
 
-  private Stream<LaneDelivery> liveFeedsOf(Lane lane) {
-    return feedsOf(lane.id()).stream().filter(delivery -> delivery.members().isLive());
+  private Stream<LaneDelivery> liveDeliveriesOf(Lane lane) {
+    return deliveriesOf(lane.id()).stream().filter(delivery -> delivery.members().isLive());
   }
 
   private static boolean isCaughtUp(LaneDelivery delivery) {
@@ -433,10 +433,10 @@ public final class DeliveryManager {
   /** A child's first slices, for the workers that read its range of its parents. */
   public List<Command.Reader> sameReaders(List<Lane> parents, Range range) {
     List<Command.Reader> readers = new ArrayList<>();
-    for (LaneDelivery first : feedsOf(parents.getFirst().id())) {
+    for (LaneDelivery first : deliveriesOf(parents.getFirst().id())) {
       List<SliceSender> senders =
           parents.stream()
-              .flatMap(parent -> feedsOf(parent.id()).stream())
+              .flatMap(parent -> deliveriesOf(parent.id()).stream())
               .filter(delivery -> delivery.group.id() == first.group.id())
               .flatMap(delivery -> delivery.senders().stream())
               .filter(sender -> sender.range.overlaps(range))
@@ -449,12 +449,12 @@ public final class DeliveryManager {
 
   /** A child's first slices, for workers that can take this many messages a second. */
   public List<Command.Reader> newReaders(Lane parent, Range range, double messagesPerSecond) {
-    return feedsOf(parent.id()).stream()
+    return deliveriesOf(parent.id()).stream()
         .flatMap(delivery -> balancer.allot(delivery, range, messagesPerSecond).stream())
         .toList();
   }
 
   public List<NodeReport.OfCursor> report(Lane lane) {
-    return feedsOf(lane.id()).stream().map(LaneDelivery::report).toList();
+    return deliveriesOf(lane.id()).stream().map(LaneDelivery::report).toList();
   }
 }

@@ -266,7 +266,7 @@ final class Failures {
   private void prune() {
     isolating.keySet().removeIf(SliceSender::isReplaced);
     if (!failing.isEmpty()) {
-      failing.removeIf(it -> !it.holdsUp(delivery.flowAt(it.position)));
+      failing.removeIf(it -> !it.holdsUp(delivery.senderAt(it.position)));
     }
   }
 
@@ -309,7 +309,7 @@ final class Failures {
 
   /** What an earlier leader had found, unless the group has passed that message since. */
   void inherit(PeerMessage.Hung hung) {
-    SliceSender sender = delivery.flowAt(hung.position());
+    SliceSender sender = delivery.senderAt(hung.position());
     Failure it = hung.failure();
     // A slice stays at a message that has been parked, until a worker passes it.
     boolean parked =
@@ -417,7 +417,7 @@ final class Failures {
     prune();
     Failing message =
         failing.stream().filter(it -> it.failure.id().equals(id)).findAny().orElse(null);
-    SliceSender sender = message == null ? null : delivery.flowAt(message.position);
+    SliceSender sender = message == null ? null : delivery.senderAt(message.position);
     if (sender == null) {
       done.accept(notStuck(id));
     } else if (sender.isReplaced() || sender.amendment != null) {
@@ -478,7 +478,7 @@ final class Failures {
         new Failure(
             last.offset(), last.id(), last.subKey(), last.attempts(), it.counted(), last.error()),
         it.replayed,
-        delivery.flowAt(it.position).worker,
+        delivery.senderAt(it.position).worker,
         (context.nanos() - it.sinceNanos) / Clock.MILLISECOND,
         delivery.cursor().passed());
   }

@@ -93,7 +93,7 @@ final class Lag {
     for (ParkedSubKey parked : delivery.cursor().parking().subKeys()) {
       // The rest count for the slice. A position takes a hash, and most have nothing to count.
       long limit =
-          parked.offset() < furthest ? delivery.flowAt(parked.subKey().position()).handled() : 0;
+          parked.offset() < furthest ? delivery.senderAt(parked.subKey().position()).handled() : 0;
       if (parked.offset() < limit) {
         owed.put(Subject.of(parked), new Owed(parked.offset(), limit));
       }

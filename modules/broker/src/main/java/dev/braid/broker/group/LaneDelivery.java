@@ -122,7 +122,7 @@ final class LaneDelivery {
     return senders;
   }
 
-  SliceSender flowAt(long position) {
+  SliceSender senderAt(long position) {
     int index = 0;
     while (senders.get(index).range.end() <= position) {
       index++;
@@ -212,7 +212,7 @@ final class LaneDelivery {
     List<SliceSender> next =
         cursor().slices().stream()
             .map(
-                slice -> byGrant.computeIfAbsent(slice.grant(), grant -> newFlow(slice, inherited)))
+                slice -> byGrant.computeIfAbsent(slice.grant(), grant -> newSender(slice, inherited)))
             .toList();
     if (!next.equals(senders)) {
       end(senders.stream().filter(sender -> !next.contains(sender)).toList(), byGrant, recalls);
@@ -223,14 +223,14 @@ final class LaneDelivery {
     }
   }
 
-  private SliceSender newFlow(Slice slice, boolean inherited) {
+  private SliceSender newSender(Slice slice, boolean inherited) {
     if (cursor().isHeld(slice.range())) {
       return new HeldSender(context, this, slice);
     }
     Double planned = plannedShares.remove(slice.range());
     double share = planned == null ? 1.0 / cursor().slices().size() : planned;
     return deadLetters
-        .replayFlowOf(slice, inherited)
+        .replaySenderOf(slice, inherited)
         .orElseGet(() -> new SliceSender(context, this, slice, share, inherited));
   }
 

@@ -45,14 +45,14 @@ final class ParentGate {
   }
 
   private final LeaderContext context;
-  private final Lookup feeds;
+  private final Lookup deliveries;
 
   /** By parent: unanswered questions, and the node that asked each. */
   private final Map<Long, Map<PeerMessage.Await, Integer>> questions = new HashMap<>();
 
-  ParentGate(LeaderContext context, Lookup feeds) {
+  ParentGate(LeaderContext context, Lookup deliveries) {
     this.context = context;
-    this.feeds = feeds;
+    this.deliveries = deliveries;
   }
 
   void ask(LaneDelivery child) {
@@ -132,7 +132,7 @@ final class ParentGate {
                     it.parents().contains(question.parent())
                         && lineage.isReused(question.parent(), it))
             .isPresent();
-    LaneDelivery parent = lost ? null : feeds.of(question.parent(), question.group());
+    LaneDelivery parent = lost ? null : deliveries.of(question.parent(), question.group());
     boolean finished =
         parent == null
             ? (lost || context.lanes().isGone(question.parent()))
@@ -263,7 +263,7 @@ final class ParentGate {
 
   /** Tells a parent that it may be retired, once its child no longer needs to ask it. */
   void onAwaitInherited(int from, PeerMessage.AwaitInherited question) {
-    LaneDelivery child = feeds.of(question.child(), question.group());
+    LaneDelivery child = deliveries.of(question.child(), question.group());
     if (child == null
         ? context.lanes().isGone(question.child())
         : hasInherited(child, question.parent())) {

@@ -15,10 +15,10 @@ import java.util.function.Predicate;
  * it is done only a few times; and parts that are still close after a while are one shared scan
  * again.
  *
- * @param flows the hindmost first
+ * @param senders the hindmost first
  */
 record SharedScan(List<SliceSender> senders, double messageBytes) {
-  private static final int MOST_PACKS = 4;
+  private static final int MOST_SCANS = 4;
 
   /** Workers that have waited for a slice to draw level take a while to fill up again. */
   private static final long SETTLE_NANOS = Clock.SECOND;
@@ -85,11 +85,11 @@ record SharedScan(List<SliceSender> senders, double messageBytes) {
   }
 
   /** Leaves its slower slices behind, if that is worth it, and says whether it did. */
-  boolean part(int packs, long now) {
+  boolean part(int scans, long now) {
     if (nextLevel() != Long.MAX_VALUE) {
       senders.forEach(sender -> sender.waitedAt = now);
     }
-    if (packs >= MOST_PACKS
+    if (scans >= MOST_SCANS
         || senders.stream()
             .anyMatch(sender -> sender.isPausing() || now - sender.waitedAt < SETTLE_NANOS)
         || hindmost().stream()
