@@ -407,7 +407,10 @@ public final class DeliveryManager {
   public OptionalLong mergeCostNanos(Lane lane, int mostExtraLanes) {
     int extra = extraLanes(lane);
     List<GroupMembers> keepingUp =
-        liveDeliveriesOf(lane).filter(DeliveryManager::isCaughtUp).map(LaneDelivery::members).toList();
+        liveDeliveriesOf(lane)
+            .filter(DeliveryManager::isCaughtUp)
+            .map(LaneDelivery::members)
+            .toList();
     boolean mayMerge =
         areCaughtUp(lane)
             || 2 * extra >= mostExtraLanes

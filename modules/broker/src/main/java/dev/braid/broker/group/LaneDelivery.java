@@ -212,7 +212,8 @@ final class LaneDelivery {
     List<SliceSender> next =
         cursor().slices().stream()
             .map(
-                slice -> byGrant.computeIfAbsent(slice.grant(), grant -> newSender(slice, inherited)))
+                slice ->
+                    byGrant.computeIfAbsent(slice.grant(), grant -> newSender(slice, inherited)))
             .toList();
     if (!next.equals(senders)) {
       end(senders.stream().filter(sender -> !next.contains(sender)).toList(), byGrant, recalls);
