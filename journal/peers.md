@@ -48,5 +48,22 @@ Each is one run, on seed 1.
 - **A node that is starting stops if it loses ZooKeeper.** That happened once, in the five-node salted run, when a ZooKeeper node was paused while another was still starting. The runner restarted it, and reported a problem.
 - **A wrong guess:** that Pulsar's jars log nothing without a configuration. One brings its own, which logs every request, and the first run had it. The module now has a `log4j2.properties`.
 
+## At full rate
+One run each, in turn, on a fresh VM of 32 cores, with the runner of 46dc4f5d and seed 401. Times are in ms, and CPU in seconds per million messages. *Stolen* is the host's share in its worst second.
+
+| workload | target | producers | others' worst second | their usual second | hot p99 | longest write | CPU: brokers, clients | a broker's MB | stolen | checker |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | --- | ---: | ---: | --- |
+| `flash-sale` | `kafka-salted` | 200 | 154 | 133 | 136 | 222 | 52, 78 | 1,470 | 1.8% | safe |
+| | | 12 | 25 | 17 | 17 | 39 | 63, 47 | 1,412 | 1.1% | safe |
+| | `pulsar-salted` | 200 | 11,862 | 4,686 | 9,044 | 12,187 | 95, 39 | 3,765 | 0.5% | safe |
+| | | 12 | 444 | 116 | 243 | 561 | 84, 38 | 3,442 | 19% | safe |
+| | `pulsar` | 200 | 65,536 | 46,924 | 138,412 | 3,650 | 86, 40 | 4,861 | 0.7% | 5,384 `changed_id` |
+| `failover-at-peak` | `kafka-salted` | 200 | 5,407 | 162 | 4,391 | 5,535 | 59, 90 | 1,470 | 0.6% | safe |
+| | | 12 | 5,046 | 24 | 4,358 | 5,034 | 79, 50 | 1,447 | 0.2% | safe |
+| | `pulsar-salted` | 200 | 46,399 | 24,904 | 25,166 | 48,310 | 106, 38 | 3,864 | 4.3% | 22,146 `changed_id` |
+
+- The generator lagged in every run of Pulsar, by 14 ms to 2.7 s at its p99. The cause was not traced, so the runner's use of Pulsar's client may share the blame.
+- The histories of these runs were not kept, so their `changed_id`s were not examined.
+
 ## What is left
-No peer has run at full rate on this code. Try first what is likeliest to help them: 12 or 48 producers, other lingers, and for Pulsar `bookie:journalSyncData=false`, which is what `kafka-salted` promises.
+Other lingers, 48 producers, and for Pulsar `bookie:journalSyncData=false`, which is what `kafka-salted` promises.
