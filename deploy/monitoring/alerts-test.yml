@@ -30,6 +30,7 @@ tests:
       - {series: 'braid_topic_heat_ratio{job="braid", topic="t"}', values: 0.4x60 1.5x30}
       - {series: 'braid_group_lag_seconds{job="braid", topic="t", group="archive-0123abcd"}', values: 1x60 6x30}
       - {series: 'braid_group_lag_seconds{job="braid", topic="t.archive-0123abcd", group="archive-0123abcd"}', values: 1x60 6x30}
+      - {series: 'braid_group_lag_seconds{job="braid", topic="t", group="mirror-0123abcd"}', values: 1x60 12x30}
       - {series: 'braid_group_lag_seconds{job="braid", topic="t", group="g"}', values: 0x60 0+60x30}
       - {series: 'braid_group_lag_limit_ratio{job="braid", topic="t", group="g"}', values: 0x60 0.6x30}
       - {series: 'braid_group_overtaken{job="braid", topic="t", group="g"}', values: 0x60 1x30}
@@ -63,6 +64,7 @@ tests:
           - {value: 1, labels: '{alertname="BraidLaneStaysHot"}'}
           - {value: 1, labels: '{alertname="BraidGroupLagging"}'}
           - {value: 1, labels: '{alertname="BraidArchiveBehind"}'}
+          - {value: 1, labels: '{alertname="BraidMirrorBehind"}'}
           - {value: 1, labels: '{alertname="BraidGroupNearLimit"}'}
           - {value: 1, labels: '{alertname="BraidGroupOvertaken"}'}
           - {value: 1, labels: '{alertname="BraidGroupHeldByParent"}'}

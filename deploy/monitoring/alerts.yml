@@ -120,6 +120,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} is over 10 s behind its topic."}
 
+      - alert: BraidMirrorBehind
+        expr: max by (job, topic, group) (braid_group_lag_seconds{group=~"mirror-[0-9a-f]{8}"}) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The standby of {{ $labels.topic }} is over 10 s behind."}
+
       - alert: BraidGroupNearLimit
         expr: max by (job, topic, group) (braid_group_lag_limit_ratio) > 0.5
         for: 1m

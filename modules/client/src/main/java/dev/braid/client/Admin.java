@@ -5,14 +5,17 @@ import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneExtent;
+import dev.braid.protocol.model.LaneState;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import java.time.Duration;
 import java.util.List;
@@ -143,6 +146,24 @@ public interface Admin extends AutoCloseable {
 
   /** Gives such a topic, which must have this ID, the name without that ending. */
   void finishRestore(String topic, int id);
+
+  /**
+   * For mirrors: renames a topic for its next role, unless it has been renamed since it was looked
+   * up. A fence returns once no log takes a write.
+   */
+  void setRole(TopicInfo topic, TopicRole role, int tag);
+
+  /** For mirrors: see {@link dev.braid.protocol.wire.Operation.FollowGroup}. */
+  void followGroup(String standby, String group, int source, boolean strict, boolean deleted);
+
+  /**
+   * For mirrors: commits writes in a lane's log. It asks the view's leader, and only briefly, so
+   * try again with a later view.
+   */
+  void writeStandby(ClusterView view, long lane, String standby, List<StandbyWrite> writes);
+
+  /** What a log has committed of a topic's lanes. It asks as {@link #writeStandby} does. */
+  List<LaneState> inspectLanes(ClusterView view, int log, int topic);
 
   /** Starts, or calls off, the moving of every replica off a node. */
   void drainNode(int node, boolean draining);

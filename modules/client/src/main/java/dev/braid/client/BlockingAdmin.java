@@ -10,12 +10,17 @@ import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.LaneState;
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.RetentionHold;
+import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.model.TopicChanges;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Operation;
@@ -33,6 +38,7 @@ import java.util.function.Function;
 /** Makes each operation a {@link Call}, and waits for it. */
 final class BlockingAdmin implements Admin {
   private static final Duration INSPECT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
 
   private final Host host;
   private final Contact contact;
@@ -236,6 +242,40 @@ final class BlockingAdmin implements Admin {
   @Override
   public void finishRestore(String topic, int id) {
     call(new Operation.FinishRestore(topic, id), Result.Done.class);
+  }
+
+  @Override
+  public void setRole(TopicInfo topic, TopicRole role, int tag) {
+    call(new Operation.SetRole(topic.name(), topic.id(), role, tag), Result.Done.class);
+  }
+
+  @Override
+  public void followGroup(
+      String standby, String group, int source, boolean strict, boolean deleted) {
+    call(new Operation.FollowGroup(standby, group, source, strict, deleted), Result.Done.class);
+  }
+
+  @Override
+  public void writeStandby(ClusterView view, long lane, String standby, List<StandbyWrite> writes) {
+    callLeader(view, new Operation.WriteStandby(lane, standby, writes), Result.Written.class);
+  }
+
+  @Override
+  public List<LaneState> inspectLanes(ClusterView view, int log, int topic) {
+    var inspect = new Operation.InspectLanes(Ids.of(0, log), topic);
+    return callLeader(view, inspect, Result.LaneStates.class).lanes();
+  }
+
+  private <T extends Result> T callLeader(
+      ClusterView view, Operation.OnLane operation, Class<T> type) {
+    int leader = view.log(Ids.logOf(operation.lane())).map(LogInfo::leader).orElse(Ids.NO_NODE);
+    Contact first =
+        view.nodes().stream()
+            .filter(it -> it.id() == leader && it.up())
+            .map(it -> only(it.info().address()))
+            .findAny()
+            .orElse(contact);
+    return expect(await(start(first, operation, LEADER_TIMEOUT)), type);
   }
 
   @Override

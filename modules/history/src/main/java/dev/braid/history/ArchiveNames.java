@@ -1,6 +1,5 @@
 package dev.braid.history;
 
-import java.util.HexFormat;
 import java.util.Optional;
 
 /**
@@ -11,12 +10,12 @@ import java.util.Optional;
  */
 public record ArchiveNames(String topic, String group) {
   public static ArchiveNames of(String topic, int archive) {
-    return new ArchiveNames(topic, "archive-" + HexFormat.of().toHexDigits(archive));
+    return new ArchiveNames(topic, CopyKind.ARCHIVE.groupOf(archive));
   }
 
   /** Of the archive whose copiers or keeper this group of this topic is; or empty. */
   public static Optional<ArchiveNames> find(String topic, String group) {
-    if (!group.matches("archive-[0-9a-f]{8}")) {
+    if (!CopyKind.of(group).equals(Optional.of(CopyKind.ARCHIVE))) {
       return Optional.empty();
     }
     int suffix = topic.endsWith("." + group) ? group.length() + 1 : 0;

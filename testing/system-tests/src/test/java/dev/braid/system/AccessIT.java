@@ -29,6 +29,7 @@ import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
@@ -192,6 +193,11 @@ class AccessIT {
             new Operation.LocateTimes(vault, 0, 1),
             new Operation.ImportRecords(vault, 0, List.of()),
             new Operation.FinishRestore("pay", 1),
+            new Operation.SetRole("pay", 1, TopicRole.FENCED, 1),
+            new Operation.CreateTopic("mine.fenced-00000001", 1, TopicSettings.DEFAULT),
+            new Operation.FollowGroup("pay.standby-00000001", "ledger", 1, true, false),
+            new Operation.WriteStandby(vault, "pay.standby-00000001", List.of()),
+            new Operation.InspectLanes(vault, lane("vault").topic()),
             new Operation.SplitLane(vault, 2),
             new Operation.MoveLane(vault, 1),
             new Operation.MergeLanes(vault, List.of()));

@@ -11,6 +11,7 @@ import dev.braid.client.BraidException;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.Worker;
+import dev.braid.history.CopyKind;
 import dev.braid.history.LiveLanes;
 import dev.braid.history.Offsets;
 import dev.braid.history.Query;
@@ -24,7 +25,7 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.LocalNode;
 import dev.braid.server.security.Authority;
-import dev.braid.view.ArchiveLag;
+import dev.braid.view.CopyLag;
 import dev.braid.view.GroupLag;
 import dev.braid.view.Snapshot;
 import dev.braid.view.StuckMessage;
@@ -89,23 +90,23 @@ class ArchiveIT {
       Process killed = startCopier(1);
       Process frozen = startCopier(2);
       send();
-      pause(frozen);
+      release.pause(frozen);
       split();
       send();
       awaitTrimmed();
-      resume(frozen);
+      release.resume(frozen);
       send();
       killed.destroyForcibly();
       split();
       send();
       awaitTrimmed();
 
-      pause(bucket.process);
+      release.pause(bucket.process);
       send();
       Wait.until(() -> assertThat(lag().lagSeconds()).isGreaterThan(3));
       assertThat(retained()).isEqualTo(ORDERS);
       frozen.destroyForcibly();
-      resume(bucket.process);
+      release.resume(bucket.process);
       assertThat(release.json("archive status pay").get("newest_manifest").asLong()).isPositive();
       startCopier(1);
       awaitTrimmed();
@@ -307,21 +308,6 @@ class ArchiveIT {
     return copier;
   }
 
-  /** A signal arrives later, so this waits until every thread has stopped. */
-  private void pause(Process process) {
-    assertThat(release.shell("kill -STOP " + process.pid()).status()).isZero();
-    String states = "grep -h ^State /proc/" + process.pid() + "/task/*/status";
-    Wait.until(
-        () ->
-            assertThat(release.shell(states).out().lines())
-                .isNotEmpty()
-                .allMatch(it -> it.contains("stopped")));
-  }
-
-  private void resume(Process process) {
-    assertThat(release.shell("kill -CONT " + process.pid()).status()).isZero();
-  }
-
   /** One message of every order. */
   private void send() {
     try (Producer producer =
@@ -393,9 +379,9 @@ class ArchiveIT {
     return GroupLag.of(now, now.topic("pay"), now.group("pay", group));
   }
 
-  private ArchiveLag lag() {
+  private CopyLag lag() {
     Snapshot now = cluster.snapshot();
-    List<ArchiveLag> archives = ArchiveLag.of(now, now.topic("pay"));
+    List<CopyLag> archives = CopyLag.of(now, now.topic("pay"), CopyKind.ARCHIVE);
     assertThat(archives).hasSize(1);
     return archives.getFirst();
   }

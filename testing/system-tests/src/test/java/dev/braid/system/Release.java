@@ -101,4 +101,19 @@ final class Release {
     assertThat(ended.err).doesNotContain("\tat ");
     return ended.err + ended.out;
   }
+
+  /** A signal arrives later, so this waits until every thread has stopped. */
+  void pause(Process process) {
+    assertThat(shell("kill -STOP " + process.pid()).status()).isZero();
+    String states = "grep -h ^State /proc/" + process.pid() + "/task/*/status";
+    Wait.until(
+        () ->
+            assertThat(shell(states).out().lines())
+                .isNotEmpty()
+                .allMatch(it -> it.contains("stopped")));
+  }
+
+  void resume(Process process) {
+    assertThat(shell("kill -CONT " + process.pid()).status()).isZero();
+  }
 }

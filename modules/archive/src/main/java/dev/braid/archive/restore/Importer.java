@@ -17,7 +17,6 @@ import java.util.stream.Gatherers;
 /** Writes records to a topic that is being restored, each once, and each position's in order. */
 final class Importer {
   private static final int BUFFER_BYTES = 32 << 20;
-  private static final int CALL_BYTES = 512 << 10;
   private static final int CONCURRENT_LOGS = 32;
 
   private final Admin admin;
@@ -84,7 +83,7 @@ final class Importer {
   private List<byte[]> write(long lane, List<byte[]> records) {
     List<byte[]> rest = records;
     while (!rest.isEmpty()) {
-      int count = fitting(rest);
+      int count = Calls.fitting(rest, it -> it.length, Limits.LIST_ITEMS).size();
       long offset = ends.getOrDefault(lane, 0L);
       long end = admin.importRecords(lane, offset, rest.subList(0, count));
       if (end == offset) {
@@ -97,16 +96,5 @@ final class Importer {
       rest = rest.subList(count, rest.size());
     }
     return rest;
-  }
-
-  /** How many of the first fit in one call. */
-  private static int fitting(List<byte[]> records) {
-    int most = Math.min(records.size(), Limits.LIST_ITEMS);
-    int count = 1;
-    int bytes = records.getFirst().length;
-    while (count < most && bytes + records.get(count).length <= CALL_BYTES) {
-      bytes += records.get(count++).length;
-    }
-    return count;
   }
 }

@@ -6,10 +6,7 @@ import dev.braid.client.Braid;
 import dev.braid.client.BraidException;
 import dev.braid.client.SendException;
 import dev.braid.protocol.wire.Problem;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,26 +16,23 @@ import org.slf4j.LoggerFactory;
  */
 public final class Archiver {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
-  private static final Duration PAUSE = Duration.ofSeconds(1);
 
   private Archiver() {}
 
   /** Runs until it is told to stop. It throws if it cannot start, or if no retry could help. */
   public static void run(Braid braid, Archive archive, CompletableFuture<Void> stop) {
-    for (boolean started = false; !stop.isDone(); ) {
-      try (Attempt attempt = new Attempt(braid, archive, Opening.open(braid.admin(), archive))) {
-        started = true;
-        LOG.info("archiving {} to {}", archive.topic(), archive);
-        attempt.runUntil(stop);
-      } catch (RuntimeException thrown) {
-        Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-        if (!started || !mayPass(failure)) {
-          throw thrown;
-        }
-        LOG.warn("not archiving {}, and trying again: {}", archive.topic(), failure.getMessage());
-        LockSupport.parkNanos(PAUSE.toNanos());
-      }
-    }
+    Retries.run(
+        "archiving " + archive.topic(),
+        stop,
+        Archiver::mayPass,
+        started -> {
+          try (Attempt attempt =
+              new Attempt(braid, archive, Opening.open(braid.admin(), archive))) {
+            started.run();
+            LOG.info("archiving {} to {}", archive.topic(), archive);
+            attempt.runUntil(stop);
+          }
+        });
   }
 
   private static boolean mayPass(Throwable failure) {

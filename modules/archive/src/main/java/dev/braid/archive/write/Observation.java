@@ -3,7 +3,7 @@ package dev.braid.archive.write;
 import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.TopicState;
 import dev.braid.client.Admin;
-import dev.braid.history.ArchiveNames;
+import dev.braid.history.CopyKind;
 import dev.braid.history.Offsets;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
@@ -90,10 +90,7 @@ final class Observation {
     expired.retain(kept);
     List<TopicState.Group> groups =
         view.groups().stream()
-            .filter(
-                it ->
-                    it.topic() == topic.id()
-                        && ArchiveNames.find(topic.name(), it.name()).isEmpty())
+            .filter(it -> it.topic() == topic.id() && CopyKind.of(it.name()).isEmpty())
             .map(
                 it ->
                     update(

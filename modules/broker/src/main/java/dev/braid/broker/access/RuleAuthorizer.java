@@ -271,6 +271,7 @@ final class RuleAuthorizer implements Authorizer {
     boolean cheap =
         operation instanceof Operation.FetchMap
             || operation instanceof Operation.IdentifyProducer
+            || operation instanceof Operation.WriteStandby
             || operation instanceof Operation.EnsureGroup;
     if (!connection.isWritable()
         || !share.calls.spend(cheap ? CHEAP_CALL_POINTS : DEAR_CALL_POINTS, access.nanos())) {
@@ -306,7 +307,21 @@ final class RuleAuthorizer implements Authorizer {
       case Operation.OnCursor it -> needOnLane(Action.ADMINISTER, it.lane());
       case Operation.Reading it -> needOnLane(Action.CONSUME, it.lane());
       case Operation.ImportRecords it ->
-          needOnLane(Action.ADMINISTER, it.lane()).or(() -> needQuota(it));
+          needOnLane(Action.ADMINISTER, it.lane())
+              .or(
+                  () ->
+                      needQuota(
+                          it.lane(), it.records().stream().mapToInt(each -> each.length).sum()));
+      case Operation.SetRole it -> need(Action.ADMINISTER, it.topic());
+      case Operation.FollowGroup it -> need(Action.ADMINISTER, it.topic());
+      case Operation.WriteStandby it ->
+          need(Action.ADMINISTER, it.topic()).or(() -> needQuota(it.lane(), it.bytes()));
+      case Operation.InspectLanes it ->
+          access
+              .metadata()
+              .topic(it.topic())
+              .map(topic -> needById(Action.ADMINISTER, topic))
+              .orElseGet(() -> unknown(it.topic()));
       case Operation.FinishRestore it ->
           need(Action.ADMINISTER, it.topic())
               .or(() -> need(Action.ADMINISTER, it.topic() + TopicInfo.RESTORING));
@@ -319,9 +334,8 @@ final class RuleAuthorizer implements Authorizer {
     };
   }
 
-  private Optional<Problem> needQuota(Operation.ImportRecords restore) {
-    int topic = access.metadata().lineage().lane(restore.lane()).map(LaneInfo::topic).orElse(0);
-    int bytes = restore.records().stream().mapToInt(it -> it.length).sum();
+  private Optional<Problem> needQuota(long lane, int bytes) {
+    int topic = access.metadata().lineage().lane(lane).map(LaneInfo::topic).orElse(0);
     return access
         .quotas()
         .objection(principal, access.quotas().allowanceOf(principal), topic, bytes);

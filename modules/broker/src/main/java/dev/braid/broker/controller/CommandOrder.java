@@ -1,5 +1,6 @@
 package dev.braid.broker.controller;
 
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Ticket;
@@ -117,6 +118,8 @@ final class CommandOrder {
       case Operation.LimitGroup it -> "topic " + it.topic();
       case Operation.SetDeadLetters it -> "topic " + it.topic();
       case Operation.FinishRestore it -> "topic " + it.topic();
+      case Operation.SetRole it -> "topic " + TopicRole.ownName(it.topic());
+      case Operation.FollowGroup it -> "topic " + it.topic();
       case Operation.DrainNode it -> "node " + it.node();
       default -> "";
     };

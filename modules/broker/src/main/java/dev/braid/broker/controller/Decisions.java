@@ -11,6 +11,7 @@ import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
@@ -81,8 +82,15 @@ final class Decisions {
           withTopic(ensure.topic(), topic -> ensureGroup(topic, ensure));
       case Operation.SeekGroup seek when seek.startMillis() < GroupSettings.END ->
           Decision.refuse(Problem.Code.INVALID, "a group cannot start before 1970");
+      case Operation.SeekGroup seek when TopicRole.of(seek.topic()) == TopicRole.STANDBY ->
+          RoleDecisions.FOLLOWS_ITS_SOURCE;
       case Operation.SeekGroup seek ->
-          withGroup(seek.topic(), seek.group(), group -> withStart(start -> seek(group, start)));
+          withGroup(
+              seek.topic(),
+              seek.group(),
+              group ->
+                  withStart(
+                      start -> seek(group, new GroupSettings(start, group.settings().strict()))));
       case Operation.DeleteGroup delete ->
           withGroup(
               delete.topic(),
@@ -94,6 +102,8 @@ final class Decisions {
           withGroup(limit.topic(), limit.group(), group -> limit(group, limit.maxLagMillis()));
       case Operation.FinishRestore it ->
           withTopic(it.topic() + TopicInfo.RESTORING, topic -> finishRestore(topic, it));
+      case Operation.SetRole set -> RoleDecisions.setRole(metadata, set);
+      case Operation.FollowGroup it -> withTopic(it.topic(), topic -> follow(topic, it));
       case Operation.PassStuck pass ->
           withGroup(
               pass.topic(),
@@ -117,11 +127,11 @@ final class Decisions {
   }
 
   private Decision createTopic(Operation.CreateTopic create) {
+    Optional<Decision> taken = RoleDecisions.objectionToName(metadata, create.topic());
     if (!create.topic().matches(NAME)) {
       return badName(create.topic());
-    } else if (metadata.topic(create.topic()).isPresent()) {
-      return Decision.refuse(
-          Problem.Code.ALREADY_EXISTS, "topic " + create.topic() + " already exists");
+    } else if (taken.isPresent()) {
+      return taken.get();
     } else if (create.lanes() < 1
         || create.lanes() > MAX_LANES
         || tenant.topicsLeft(metadata, MAX_TOPICS - metadata.topics().size()) <= 0) {
@@ -199,15 +209,23 @@ final class Decisions {
       return Decision.refuse(
           Problem.Code.INVALID, "topic " + draft.name() + " is another restore's");
     }
-    return metadata.topic(finish.topic()).isPresent()
-        ? Decision.refuse(
-            Problem.Code.ALREADY_EXISTS, "topic " + finish.topic() + " already exists")
-        : Decision.of(new Change.TopicChanged(draft.withName(finish.topic()), List.of()));
+    return RoleDecisions.objectionToName(metadata, finish.topic())
+        .orElse(Decision.of(new Change.TopicChanged(draft.withName(finish.topic()), List.of())));
+  }
+
+  private Decision follow(TopicInfo topic, Operation.FollowGroup follow) {
+    return RoleDecisions.follow(
+        metadata,
+        topic,
+        follow,
+        settings ->
+            objectionToGroup(topic, follow.group())
+                .orElseGet(() -> Decision.of(created(topic.id(), follow.group(), settings))),
+        this::seek);
   }
 
   /** A group that starts again is a new one of the same name, so that all its old grants lapse. */
-  private Decision seek(GroupInfo group, long startMillis) {
-    GroupSettings settings = new GroupSettings(startMillis, group.settings().strict());
+  private Decision seek(GroupInfo group, GroupSettings settings) {
     GroupInfo next =
         new GroupInfo(
                 nextId(),
@@ -231,29 +249,39 @@ final class Decisions {
 
   private Decision ensureGroup(TopicInfo topic, Operation.EnsureGroup ensure) {
     Optional<GroupInfo> existing = metadata.group(topic.id(), ensure.group());
-    int groups = metadata.groups().size() + metadata.departures().size();
-    if (!ensure.group().matches(NAME)) {
-      return badName(ensure.group());
+    if (topic.role() == TopicRole.STANDBY) {
+      return RoleDecisions.FOLLOWS_ITS_SOURCE;
     } else if (existing.isPresent()) {
       return existing.get().isOvertaken()
           ? Decision.refuse(Problem.Code.OVERTAKEN, existing.get().overtakenMessage())
           : Decision.of();
-    } else if (tenant.groupsLeft(metadata, MAX_GROUPS - groups) <= 0) {
-      return Decision.refuse(
-          Problem.Code.INVALID, "a cluster has at most " + MAX_GROUPS + " groups" + tenant.note());
-    } else if (!tenant.room(metadata).fits(LaneCount.ofGroupIn(metadata, topic.id()))) {
-      return Decision.refuse(
-          Problem.Code.INVALID,
-          "the cluster has no room for another group on "
-              + LaneCount.ofGroupIn(metadata, topic.id()).cursors()
-              + " lanes"
-              + tenant.note()
-              + ": delete a group, or add nodes");
     }
     boolean strict = ensure.settings().strict();
-    return withStart(
-        start ->
-            Decision.of(created(topic.id(), ensure.group(), new GroupSettings(start, strict))));
+    LongFunction<Decision> create =
+        start -> Decision.of(created(topic.id(), ensure.group(), new GroupSettings(start, strict)));
+    return objectionToGroup(topic, ensure.group()).orElseGet(() -> withStart(create));
+  }
+
+  private Optional<Decision> objectionToGroup(TopicInfo topic, String name) {
+    int groups = metadata.groups().size() + metadata.departures().size();
+    if (!name.matches(NAME)) {
+      return Optional.of(badName(name));
+    } else if (tenant.groupsLeft(metadata, MAX_GROUPS - groups) <= 0) {
+      return Optional.of(
+          Decision.refuse(
+              Problem.Code.INVALID,
+              "a cluster has at most " + MAX_GROUPS + " groups" + tenant.note()));
+    } else if (!tenant.room(metadata).fits(LaneCount.ofGroupIn(metadata, topic.id()))) {
+      return Optional.of(
+          Decision.refuse(
+              Problem.Code.INVALID,
+              "the cluster has no room for another group on "
+                  + LaneCount.ofGroupIn(metadata, topic.id()).cursors()
+                  + " lanes"
+                  + tenant.note()
+                  + ": delete a group, or add nodes"));
+    }
+    return Optional.empty();
   }
 
   private Change created(int topic, String name, GroupSettings settings) {
@@ -299,7 +327,7 @@ final class Decisions {
 
   private Decision deleteTopic(TopicInfo topic) {
     return metadata.groups().stream()
-        .filter(group -> group.deadLetters().filter(it -> it.topic() == topic.id()).isPresent())
+        .filter(group -> group.hasDeadLettersIn(topic.id()))
         .findFirst()
         .map(
             group ->

@@ -1,6 +1,7 @@
 package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Operation;
@@ -53,9 +54,12 @@ final class HeldAnswers {
     if (operation instanceof Operation.DeleteTopic) {
       // Even if it found no topic, since an earlier delete may still be waiting for a log.
       long version = metadata.catalogVersion();
-      return () -> notDeleted(version);
+      return () -> notEverywhere("deleted", version);
     } else if (!(result instanceof Result.Done)) {
       return Optional::empty;
+    } else if (operation instanceof Operation.SetRole set && set.role() == TopicRole.FENCED) {
+      long version = metadata.catalogVersion();
+      return () -> notEverywhere("fenced", version);
     }
     Optional<ClusterMetadata.Unconfirmed> change = unconfirmed(operation);
     return () ->
@@ -102,13 +106,15 @@ final class HeldAnswers {
   }
 
   /** Any log may have a lane of the topic, from a seal that the metadata never heard of. */
-  private Optional<Result> notDeleted(long version) {
+  private Optional<Result> notEverywhere(String done, long version) {
     return adoptions.firstLogBehind(version).stream()
         .<Result>mapToObj(
             log ->
                 Result.Failed.of(
                     Problem.Code.UNAVAILABLE,
-                    "the topic is being deleted, but log "
+                    "the topic is being "
+                        + done
+                        + ", but log "
                         + log
                         + " has yet to hear of it, and may acknowledge sends to it until it has"))
         .findFirst();

@@ -11,6 +11,7 @@ import dev.braid.broker.storage.TimeSearch;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.port.Clock;
 import java.util.HashMap;
 import java.util.List;
@@ -183,7 +184,7 @@ final class LaneDelivery {
 
   private boolean hasStarted() {
     started = started || (context.metadata().mayStart(group) && !registry.isAtWorkBefore(group));
-    return started;
+    return started && lane.role() != TopicRole.STANDBY;
   }
 
   /**

@@ -85,11 +85,11 @@ public final class Imports {
     return request.records().stream().mapToInt(it -> it.length).sum();
   }
 
-  private static Result invalid(String why) {
+  static Result invalid(String why) {
     return Result.Failed.of(Problem.Code.INVALID, why);
   }
 
-  private static Result unavailable(String why) {
+  static Result unavailable(String why) {
     return Result.Failed.of(Problem.Code.UNAVAILABLE, why);
   }
 }

@@ -42,7 +42,7 @@ public final class WatermarkTable {
     return topics.containsKey(topic);
   }
 
-  private NavigableMap<Long, Watermarks> of(int topic) {
+  NavigableMap<Long, Watermarks> of(int topic) {
     return topics.getOrDefault(topic, Collections.emptyNavigableMap());
   }
 
@@ -93,8 +93,18 @@ public final class WatermarkTable {
         .toList();
   }
 
-  void expire(long nowMillis) {
-    for (int topic : List.copyOf(topics.keySet())) {
+  void remove(int topic, long producer) {
+    Watermarks row = get(topic, producer);
+    if (row != null) {
+      count(row.owner(), -row.heapBytes());
+      of(topic).remove(producer);
+      topics.remove(topic, Map.of());
+    }
+  }
+
+  /** A standby's are kept, however long its mirror is away. */
+  void expire(long nowMillis, IntPredicate isStandby) {
+    for (int topic : topics.keySet().stream().filter(it -> !isStandby.test(it)).toList()) {
       removeIf(topic, it -> it.expiresAtMillis() <= nowMillis);
     }
   }

@@ -79,7 +79,7 @@ final class Retention {
               run ->
                   now - run.firstUptimeMillis() > mostOpenMillis || run.segment() <= lastUnwanted)
           .ifPresent(_ -> closeSegment());
-      long limit = Math.min(lane.readByAll(), lane.index().closedEnd());
+      long limit = Math.min(lane.keptFrom(), lane.index().closedEnd());
       Predicate<Run.Summary> mayDrop =
           run ->
               run.endOffset() <= limit

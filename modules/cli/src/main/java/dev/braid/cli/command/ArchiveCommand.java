@@ -7,7 +7,8 @@ import dev.braid.archive.restore.ArchiveExpiry;
 import dev.braid.archive.write.Archiver;
 import dev.braid.client.Braid;
 import dev.braid.history.ArchiveNames;
-import dev.braid.view.ArchiveLag;
+import dev.braid.history.CopyKind;
+import dev.braid.view.CopyLag;
 import dev.braid.view.Units;
 import java.time.Instant;
 import java.util.List;
@@ -36,7 +37,7 @@ final class ArchiveCommand {
       long newestManifest,
       String written,
       List<String> groups,
-      ArchiveLag lag) {}
+      CopyLag lag) {}
 
   @Command(
       description = {
@@ -107,7 +108,9 @@ final class ArchiveCommand {
         newest.topic().groups().stream().map(TopicState.Group::name).toList(),
         cluster.map(ClusterOptions::snapshot).stream()
             .flatMap(
-                now -> now.topics(null).stream().flatMap(it -> ArchiveLag.of(now, it).stream()))
+                now ->
+                    now.topics(null).stream()
+                        .flatMap(it -> CopyLag.of(now, it, CopyKind.ARCHIVE).stream()))
             .filter(it -> it.name().equals(name))
             .findAny()
             .orElse(null));

@@ -42,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ConsumeCommand.class,
       ReadCommand.class,
       ArchiveCommand.class,
+      MirrorCommand.class,
       GroupCommand.class,
       LaneCommand.class,
       KeyCommand.class,

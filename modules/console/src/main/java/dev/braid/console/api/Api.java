@@ -1,10 +1,11 @@
 package dev.braid.console.api;
 
 import dev.braid.client.Admin;
+import dev.braid.history.CopyKind;
 import dev.braid.history.Query;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
-import dev.braid.view.ArchiveLag;
+import dev.braid.view.CopyLag;
 import dev.braid.view.GroupLag;
 import dev.braid.view.Health;
 import dev.braid.view.HotKey;
@@ -33,7 +34,8 @@ public final class Api {
       Timeline lineage,
       List<HotKey> hotKeys,
       List<GroupLag> groups,
-      List<ArchiveLag> archives) {}
+      List<CopyLag> archives,
+      List<CopyLag> mirrors) {}
 
   private record Look(Snapshot snapshot, long timeMillis, long staleAt) {}
 
@@ -59,7 +61,8 @@ public final class Api {
             Timeline.of(now, topic),
             HotKey.hottest(now, List.of(topic), HOT_KEYS),
             now.groupsOf(topic).map(group -> GroupLag.of(now, topic, group).behind()).toList(),
-            ArchiveLag.of(now, topic)));
+            CopyLag.of(now, topic, CopyKind.ARCHIVE),
+            CopyLag.of(now, topic, CopyKind.MIRROR)));
   }
 
   /** Either time may be blank. */

@@ -19,11 +19,12 @@ export function showHealth({ status, nodes }) {
   byId("health").replaceChildren(toned(status), span("dim", ` · ${up} of ${text.plural(nodes.length, "node")} up`));
 }
 
-export function showFigures(row, { lineage, hot_keys: [hottest], groups, archives }) {
+export function showFigures(row, { lineage, hot_keys: [hottest], groups, archives, mirrors }) {
   const figure = (value, caption) => element("div", "", element("b", "", value), span("dim", caption));
   const open = lineage.lanes.filter((lane) => lane.sealed_millis == null);
   const kinds = d3.rollup(lineage.seals, (seals) => seals.length, (seal) => seal.kind);
-  const readers = groups.filter(({ group }) => !archives.some((it) => it.name === group.name));
+  const lagOf = (kind) => (it) => figure(`${it.partial ? "≥ " : ""}${text.seconds(it.lag_seconds)}`, `${kind}'s lag, with ${text.plural(it.copiers, "copier")}`);
+  const readers = groups.filter(({ group }) => ![...archives, ...mirrors].some((it) => it.name === group.name));
   const worst = d3.greatest(readers, (it) => it.group.lag_seconds)?.group;
   byId("figures").replaceChildren(
     figure(text.count(row.messages_per_second), "messages a second"),
@@ -31,9 +32,8 @@ export function showFigures(row, { lineage, hot_keys: [hottest], groups, archive
     figure(`${kinds.get("SPLIT") ?? 0} / ${kinds.get("MERGE") ?? 0}`, "splits / merges"),
     hottest ? figure(hottest.key.slice(0, 32), `hottest key, on ${text.plural(hottest.lanes, "lane")}`) : "",
     worst ? figure(text.seconds(worst.lag_seconds), `longest lag, of ${worst.name}`) : "",
-    ...archives.map((it) =>
-      figure(`${it.partial ? "≥ " : ""}${text.seconds(it.lag_seconds)}`, `archive's lag, with ${text.plural(it.copiers, "copier")}`),
-    ),
+    ...archives.map(lagOf("archive")),
+    ...mirrors.map(lagOf("mirror")),
   );
 }
 

@@ -83,4 +83,16 @@ public record GroupInfo(
         + " fell further behind than its limit, and retention has dropped messages that it had not"
         + " read: seek it to go on";
   }
+
+  public boolean hasDeadLettersIn(int topicId) {
+    return deadLetters.filter(it -> it.topic() == topicId).isPresent();
+  }
+
+  /**
+   * In a standby, the ID of the source's group that it follows. That is kept as its start, which is
+   * then a time before any message.
+   */
+  public long followed() {
+    return settings.startMillis();
+  }
 }

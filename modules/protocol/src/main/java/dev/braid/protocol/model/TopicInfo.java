@@ -30,4 +30,13 @@ public record TopicInfo(
   public TopicInfo withName(String value) {
     return new TopicInfo(id, value, startingLanes, settings, createdMillis, owner);
   }
+
+  public TopicRole role() {
+    return TopicRole.of(name);
+  }
+
+  /** The name that it has where it takes writes. */
+  public String ownName() {
+    return TopicRole.ownName(name);
+  }
 }

@@ -1,0 +1,65 @@
+package dev.braid.archive.mirror;
+
+import dev.braid.client.Admin;
+import dev.braid.client.BraidException;
+import dev.braid.history.Span;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.wire.Problem;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+
+/** Finds a group's exact place between two samples, by reading the messages at both sites. */
+record OwedSearch(Admin source, Admin standby) {
+  /** The most offsets that one search reads at each site. */
+  private static final long MOST_OFFSETS = 1_000_000;
+
+  /** An offset of the standby's lane, below which none of the doubt's messages is owed. */
+  long firstOwed(Placement.Doubt doubt) {
+    Span within = doubt.standby();
+    if (doubt.owed().isEmpty()
+        || doubt.owed().stream().mapToLong(it -> it.to() - it.from()).sum() > MOST_OFFSETS) {
+      return within.from();
+    }
+    LongStream.Builder digests = LongStream.builder();
+    for (Span span : doubt.owed()) {
+      firstIn(
+          source,
+          span,
+          digest -> {
+            digests.add(digest);
+            return false;
+          });
+    }
+    long[] owed = digests.build().sorted().toArray();
+    return firstIn(standby, within, digest -> Arrays.binarySearch(owed, digest) >= 0);
+  }
+
+  /** The offset of the first message whose digest passes the test, or else of the first unread. */
+  private static long firstIn(Admin site, Span span, LongPredicate test) {
+    long to = Math.min(span.to(), span.from() + MOST_OFFSETS);
+    for (long from = span.from(); from < to; ) {
+      Page page = site.searchLane(span.lane(), span.range(), from, to);
+      if (page.to() <= from) {
+        throw new BraidException(
+            new Problem(Problem.Code.UNAVAILABLE, "a deposed leader answered for " + span));
+      }
+      for (Page.Reader reader = new Page.Reader(page); reader.hasNext(); ) {
+        Page.Item item = reader.nextItem();
+        if (test.test(digestOf(item.record()))) {
+          return item.offset();
+        }
+      }
+      from = page.to();
+    }
+    return to;
+  }
+
+  /** If two records share one, a group only gets some messages again. */
+  private static long digestOf(byte[] record) {
+    return ((long) Records.checksum(record, 0) << Integer.SIZE)
+        + Records.producer(record, 0)
+        + Records.counter(record, 0, record.length);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.braid.archive.mirror;
+
+import dev.braid.history.Offsets;
+import dev.braid.history.Span;
+import dev.braid.protocol.model.LaneState;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.model.StandbyWrite.Reached;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Works out how far one group may be moved in one lane of a standby. It passes only messages that
+ * the group has handled at the source.
+ */
+final class Placement {
+  private static final int MOST_SLICES = 256;
+
+  /**
+   * Messages of the standby, of which the group has handled all but those that are also among the
+   * owed.
+   *
+   * @param owed of the source
+   */
+  record Doubt(int group, Span standby, List<Span> owed) {}
+
+  private final LaneState lane;
+  private final LaneState.OfGroup cursor;
+  private final SourceProgress progress;
+  private final List<Samples.Sample> samples;
+  private final Offsets placed = new Offsets();
+
+  /** Moves each position to the last sample of which the group is owed nothing there. */
+  Placement(LaneState lane, LaneState.OfGroup cursor, SourceProgress progress, Samples all) {
+    this.lane = lane;
+    this.cursor = cursor;
+    this.progress = progress;
+    this.samples = all.of(lane.lane());
+    cursor.slices().forEach(it -> placed.raise(lane.lane(), it.range(), it.offset()));
+    for (Samples.Sample sample : samples.reversed()) {
+      if (sample.end() <= placed.lowest(lane.lane(), lane.range())) {
+        break;
+      }
+      raise(lane.range(), progress.owedOf(sample.copied()).stream().map(Span::range), sample.end());
+    }
+  }
+
+  private void raise(Range range, Stream<Range> except, long offset) {
+    Offsets held = new Offsets();
+    Stream.concat(except, progress.parkedIn(range)).forEach(it -> held.raise(lane.lane(), it, 1));
+    held.rowsIn(lane.lane(), range).stream()
+        .filter(it -> it.offset() == 0)
+        .forEach(it -> placed.raise(lane.lane(), it.range(), offset));
+  }
+
+  /** For each range, what lies between where the group is placed and the next sample. */
+  List<Doubt> doubts() {
+    List<Doubt> doubts = new ArrayList<>();
+    for (Offsets.Row row : placed.rowsIn(lane.lane(), lane.range())) {
+      samples.stream()
+          .filter(it -> it.end() > row.offset())
+          .findFirst()
+          .ifPresent(next -> addDoubts(row, next, doubts));
+    }
+    return doubts;
+  }
+
+  private void addDoubts(Offsets.Row row, Samples.Sample next, List<Doubt> doubts) {
+    List<Span> owed = progress.owedOf(next.copied());
+    TreeSet<Long> ends = new TreeSet<>(List.of(row.range().end()));
+    owed.forEach(it -> ends.addAll(List.of(it.range().start(), it.range().end())));
+    long start = row.range().start();
+    for (long end : ends.subSet(start, false, row.range().end(), true)) {
+      Range piece = new Range(start, end);
+      doubts.add(
+          new Doubt(
+              cursor.group(),
+              new Span(lane.lane(), piece, row.offset(), next.end()),
+              owed.stream()
+                  .filter(it -> it.range().overlaps(piece))
+                  .map(it -> new Span(it.lane(), piece, it.from(), it.to()))
+                  .toList()));
+      start = end;
+    }
+  }
+
+  /** None of the doubt's messages below this offset is owed. */
+  void settle(Doubt doubt, long offset) {
+    raise(doubt.standby().range(), Stream.empty(), offset);
+  }
+
+  /** Empty if the group is there already. */
+  Optional<StandbyWrite.Handled> write() {
+    List<Offsets.Row> rows = placed.rowsIn(lane.lane(), lane.range());
+    List<Reached> slices =
+        rows.stream()
+            .gather(Gatherers.windowFixed(Math.ceilDiv(rows.size(), MOST_SLICES)))
+            .map(it -> new Range(it.getFirst().range().start(), it.getLast().range().end()))
+            .map(it -> new Reached(it, placed.lowest(lane.lane(), it)))
+            .toList();
+    return Optional.of(new StandbyWrite.Handled(lane.lane(), cursor.group(), slices))
+        .filter(_ -> !slices.equals(cursor.slices()));
+  }
+}

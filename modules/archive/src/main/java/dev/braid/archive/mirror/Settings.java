@@ -1,0 +1,70 @@
+package dev.braid.archive.mirror;
+
+import dev.braid.client.Admin;
+import dev.braid.protocol.model.DeadLetterPolicy;
+import dev.braid.protocol.model.GroupInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Gives a standby its source's settings and groups. */
+final class Settings {
+  private final SiteTopic source;
+  private final Admin admin;
+  private final String topic;
+  private final List<Runnable> changes = new ArrayList<>();
+
+  private Settings(SiteTopic source, SiteTopic standby) {
+    this.source = source;
+    this.admin = standby.admin();
+    this.topic = standby.name();
+  }
+
+  /**
+   * Takes one step with each that differs, and returns whether none did. The source's view must be
+   * the later, or a new group would be taken for one that it has deleted.
+   */
+  static boolean follow(SiteTopic source, SiteTopic standby) {
+    Settings it = new Settings(source, standby);
+    if (!source.topic().settings().equals(standby.topic().settings())) {
+      it.changes.add(() -> it.admin.alterTopic(it.topic, source.topic().settings()));
+    }
+    for (GroupInfo own : standby.groups()) {
+      if (source.group(own.name()).isEmpty()) {
+        it.changes.add(
+            () -> it.admin.followGroup(it.topic, own.name(), (int) own.followed(), true, true));
+      }
+    }
+    source.groups().forEach(group -> it.compare(group, standby.group(group.name())));
+    it.changes.forEach(Runnable::run);
+    return it.changes.isEmpty();
+  }
+
+  private void compare(GroupInfo group, Optional<GroupInfo> follower) {
+    String name = group.name();
+    if (follower.filter(it -> it.followed() == group.id()).isEmpty()) {
+      changes.addFirst(
+          () -> admin.followGroup(topic, name, group.id(), group.settings().strict(), false));
+      return;
+    }
+    GroupInfo own = follower.orElseThrow();
+    if (own.passesStuck() != group.passesStuck()) {
+      changes.add(() -> admin.passStuck(topic, name, group.passesStuck()));
+    }
+    if (own.hold().maxLagMillis() != group.hold().maxLagMillis()) {
+      Duration limit = Duration.ofMillis(group.hold().maxLagMillis());
+      changes.add(() -> admin.limitGroup(topic, name, Optional.of(limit)));
+    }
+    Optional<Integer> attempts = own.deadLetters().map(DeadLetterPolicy::attempts);
+    group
+        .deadLetters()
+        .filter(it -> !attempts.equals(Optional.of(it.attempts())))
+        .ifPresent(
+            it -> changes.add(() -> admin.setDeadLetters(topic, name, nameOf(it), it.attempts())));
+  }
+
+  private String nameOf(DeadLetterPolicy policy) {
+    return source.view().only(it -> it.id() == policy.topic()).topics().getFirst().name();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.braid.archive.mirror;
+
+import dev.braid.client.Admin;
+import dev.braid.client.BraidException;
+import dev.braid.history.CopyKind;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.wire.Problem;
+import java.util.List;
+import java.util.Optional;
+
+/** A topic at one site, as of one view of its cluster. */
+record SiteTopic(Admin admin, ClusterView view, TopicInfo topic) {
+  /** By a new view, under whatever name it now has. */
+  SiteTopic refreshed() {
+    ClusterView now = admin.cluster();
+    return now.topics().stream()
+        .filter(it -> it.id() == topic.id() && now.clusterId() == view.clusterId())
+        .findAny()
+        .map(it -> new SiteTopic(admin, now, it))
+        .orElseThrow(this::gone);
+  }
+
+  /** By a new view, if it has kept its role. */
+  SiteTopic unchanged() {
+    SiteTopic now = refreshed();
+    if (!now.name().equals(name())) {
+      throw gone();
+    }
+    return now;
+  }
+
+  private BraidException gone() {
+    return new BraidException(
+        new Problem(Problem.Code.UNKNOWN_TOPIC, "there is no longer a topic " + name()));
+  }
+
+  String name() {
+    return topic.name();
+  }
+
+  Optional<GroupInfo> group(String name) {
+    return view.groups().stream()
+        .filter(it -> it.topic() == topic.id() && it.name().equals(name))
+        .findAny();
+  }
+
+  /** All but those of archives and mirrors, which belong to one site. */
+  List<GroupInfo> groups() {
+    return view.groups().stream()
+        .filter(it -> it.topic() == topic.id() && CopyKind.of(it.name()).isEmpty())
+        .toList();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.braid.archive.mirror;
+
+import dev.braid.archive.restore.Calls;
+import dev.braid.client.BraidException;
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.SlicePages;
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.wire.Problem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/**
+ * Divides a source's pages among the standby's own lanes. The standby saves each message once, so
+ * after a seal or a failure it simply sends the batch again.
+ */
+final class StandbyWriter {
+  private static final int COPIES_PER_CALL = 512;
+  private static final int CONCURRENT_LOGS = 64;
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Set<Problem.Code> MAY_PASS =
+      EnumSet.of(Problem.Code.OVERTAKEN, Problem.Code.UNAVAILABLE, Problem.Code.UNKNOWN_TOPIC);
+
+  private SiteTopic standby;
+
+  StandbyWriter(SiteTopic standby) {
+    this.standby = standby;
+  }
+
+  /** Returns once the standby has saved all of them. One thread at a time may call it. */
+  void copy(List<SlicePages> batch) {
+    long began = System.nanoTime();
+    for (var failure = attempt(batch); failure.isPresent(); failure = attempt(batch)) {
+      if (System.nanoTime() - began > PATIENCE.toNanos()) {
+        throw failure.get();
+      }
+      LockSupport.parkNanos(PAUSE.toNanos());
+      standby = standby.unchanged();
+    }
+  }
+
+  private Optional<BraidException> attempt(List<SlicePages> batch) {
+    NavigableMap<Long, LaneInfo> lanes = new TreeMap<>();
+    standby.view().openLanes(standby.topic().id()).forEach(it -> lanes.put(it.range().start(), it));
+    return batch.stream()
+        .flatMap(it -> divide(it, lanes).stream())
+        .collect(Collectors.groupingBy(it -> Ids.logOf(it.lane())))
+        .values()
+        .stream()
+        .gather(Gatherers.mapConcurrent(CONCURRENT_LOGS, this::write))
+        .reduce(Optional.empty(), (first, next) -> first.or(() -> next));
+  }
+
+  /** A lane that gets no message still gets a copy, which raises its watermark. */
+  private List<StandbyWrite.Copy> divide(SlicePages part, NavigableMap<Long, LaneInfo> all) {
+    var lanes = all.subMap(all.floorKey(part.range().start()), part.range().end()).values();
+    if (!part.range()
+        .isTiledBy(lanes.stream().map(it -> it.range().intersect(part.range())).toList())) {
+      throw new IllegalStateException("the lanes of " + standby.name() + " do not cover it");
+    }
+    NavigableMap<Long, List<Page.Item>> items = new TreeMap<>();
+    lanes.forEach(it -> items.put(it.range().start(), new ArrayList<>()));
+    part.forEach(
+        it ->
+            items
+                .floorEntry(Records.position(it.record(), 0, it.record().length))
+                .getValue()
+                .add(it));
+    List<StandbyWrite.Copy> copies = new ArrayList<>();
+    for (LaneInfo lane : lanes) {
+      List<Page.Item> rest = items.get(lane.range().start());
+      for (long from = part.from(); from < part.to(); from = copies.getLast().to()) {
+        List<Page.Item> some = Calls.fitting(rest, it -> it.record().length, Limits.LIST_ITEMS);
+        rest = rest.subList(some.size(), rest.size());
+        copies.add(
+            new StandbyWrite.Copy(
+                lane.id(),
+                part.lane(),
+                lane.range().intersect(part.range()),
+                from,
+                rest.isEmpty() ? part.to() : rest.getFirst().offset(),
+                some.stream().map(Page.Item::offset).toList(),
+                some.stream().map(it -> ByteSlice.of(it.record())).toList()));
+      }
+    }
+    return copies;
+  }
+
+  private Optional<BraidException> write(List<StandbyWrite.Copy> ofOneLog) {
+    try {
+      for (var rest = ofOneLog; !rest.isEmpty(); ) {
+        var some = Calls.fitting(rest, StandbyWrite::bytes, COPIES_PER_CALL);
+        long lane = some.getFirst().lane();
+        standby.admin().writeStandby(standby.view(), lane, standby.name(), List.copyOf(some));
+        rest = rest.subList(some.size(), rest.size());
+      }
+      return Optional.empty();
+    } catch (BraidException e) {
+      if (!mayPass(e)) {
+        throw e;
+      }
+      return Optional.of(e);
+    }
+  }
+
+  /** A log may have yet to hear of a seal, or of a topic's name. */
+  static boolean mayPass(Throwable failure) {
+    return failure instanceof BraidException it && MAY_PASS.contains(it.code());
+  }
+}

@@ -1,0 +1,86 @@
+package dev.braid.archive.mirror;
+
+import dev.braid.client.BraidException;
+import dev.braid.history.Offsets;
+import dev.braid.history.Span;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneState;
+import dev.braid.protocol.model.LogInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Gatherers;
+
+/**
+ * What each log of a site had committed of a topic, at some moment after it was asked.
+ *
+ * @param answered with {@code silent}, the logs that were asked
+ */
+record Survey(Map<Long, LaneState> lanes, Set<Integer> answered, Set<Integer> silent) {
+  private static final int CONCURRENT_LOGS = 64;
+
+  static Survey of(SiteTopic site) {
+    Survey survey = new Survey(new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
+    site.view().logs().stream()
+        .filter(it -> it.id() != Ids.CONTROLLER_LOG && it.term() > 0)
+        .map(LogInfo::id)
+        .gather(Gatherers.mapConcurrent(CONCURRENT_LOGS, log -> Map.entry(log, ask(site, log))))
+        .forEachOrdered(
+            it -> {
+              (it.getValue().isPresent() ? survey.answered : survey.silent).add(it.getKey());
+              it.getValue().orElse(List.of()).forEach(lane -> survey.lanes.put(lane.lane(), lane));
+            });
+    return survey;
+  }
+
+  private static Optional<List<LaneState>> ask(SiteTopic site, int log) {
+    try {
+      return Optional.of(site.admin().inspectLanes(site.view(), log, site.topic().id()));
+    } catch (BraidException e) {
+      if (!StandbyWriter.mayPass(e)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Of a lane that is known to have had messages before the survey. */
+  boolean isRetired(long lane) {
+    return answered.contains(Ids.logOf(lane)) && !lanes.containsKey(lane);
+  }
+
+  /** All that the lanes retain. */
+  List<Span> messages() {
+    return lanes.values().stream()
+        .map(it -> new Span(it.lane(), it.range(), it.start(), it.end()))
+        .toList();
+  }
+
+  /** By lane. */
+  Map<Long, LaneState.OfGroup> cursorsOf(int group) {
+    Map<Long, LaneState.OfGroup> cursors = new TreeMap<>();
+    lanes.forEach((id, lane) -> lane.cursorOf(group).ifPresent(it -> cursors.put(id, it)));
+    return cursors;
+  }
+
+  Offsets progressOf(int group) {
+    Offsets offsets = new Offsets();
+    cursorsOf(group)
+        .forEach(
+            (lane, cursor) ->
+                cursor.slices().forEach(it -> offsets.raise(lane, it.range(), it.offset())));
+    return offsets;
+  }
+
+  /** Of a standby: how far it has each of its source's lanes. */
+  Offsets copied() {
+    Offsets offsets = new Offsets();
+    lanes.values().stream()
+        .flatMap(it -> it.copied().stream())
+        .forEach(it -> offsets.raise(it.source(), it.range(), it.offset()));
+    return offsets;
+  }
+}

@@ -1,0 +1,167 @@
+package dev.braid.archive.mirror;
+
+import dev.braid.client.Admin;
+import dev.braid.client.BraidException;
+import dev.braid.history.Span;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.TopicRole;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * A planned switch: it fences the source, waits until the standby has all, and promotes that. If it
+ * is cut short at any point, it can be run again. {@code mirror.pml} is the model.
+ */
+public final class Switchover {
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  /** Writes are not stopped until the copiers and the workers can catch up in this time. */
+  private static final Duration CATCH_UP = Duration.ofSeconds(5);
+
+  private final Tracker tracker;
+  private final Duration patience;
+  private SiteTopic source;
+  private SiteTopic standby;
+  private long began = System.nanoTime();
+
+  private Switchover(Pairing pairing, Duration patience) {
+    this.tracker = new Tracker(pairing);
+    this.patience = patience;
+    this.source = pairing.source();
+    this.standby = pairing.standby();
+  }
+
+  /**
+   * Returns for how long it kept both sites from taking writes; or empty, if the standby had been
+   * promoted already.
+   *
+   * @param patience how long it may wait before the fence, and again after it
+   */
+  public static Optional<Duration> run(Admin from, Admin to, String topic, Duration patience) {
+    Pairing pairing = Pairing.find(from, to, topic);
+    if (pairing.isFencedByAnother()) {
+      throw new IllegalStateException(
+          pairing.source().name() + " was fenced by hand, or by a switch to another site");
+    } else if (pairing.isPromoted()) {
+      pairing.fenceSource();
+      return Optional.empty();
+    }
+    return Optional.of(new Switchover(pairing, patience).run(pairing));
+  }
+
+  private Duration run(Pairing pairing) {
+    if (source.topic().role() == TopicRole.PRIMARY) {
+      explained("Nothing was changed", this::rehearse);
+    }
+    began = System.nanoTime();
+    explained(
+        "Writes may have stopped at both sites: run this again to finish",
+        () -> {
+          pairing.fenceSource();
+          catchUp();
+          follow();
+          standby.admin().setRole(standby.topic(), TopicRole.PRIMARY, 0);
+        });
+    Duration pause = Duration.ofNanos(System.nanoTime() - began);
+    explained(
+        "The switch is done, but delete the groups of " + source.name(),
+        // Or a worker that was frozen, and wakes, would handle what the other site does.
+        () -> source.groups().forEach(it -> source.admin().deleteGroup(source.name(), it.name())));
+    return pause;
+  }
+
+  private static void explained(String consequence, Runnable steps) {
+    try {
+      steps.run();
+    } catch (BraidException | IllegalStateException e) {
+      throw new IllegalStateException(e.getMessage() + ". " + consequence);
+    }
+  }
+
+  private void rehearse() {
+    follow();
+    await(
+        () -> {
+          long start = System.nanoTime();
+          catchUp();
+          return Optional.of("the mirror, or a group with workers, is too far behind")
+              .filter(_ -> System.nanoTime() - start > CATCH_UP.toNanos());
+        });
+  }
+
+  private void follow() {
+    await(() -> Optional.of("a log does not answer").filter(_ -> !tracker.follow(true)));
+  }
+
+  /** Until the standby, and each group with workers, has all that the source has now. */
+  private void catchUp() {
+    AtomicReference<Survey> now = new AtomicReference<>();
+    await(
+        () -> {
+          source = source.refreshed();
+          now.set(Survey.of(source));
+          return now.get().silent().stream()
+              .findFirst()
+              .map(it -> "log " + it + " of the source does not answer");
+        });
+    List<Span> messages = now.get().messages();
+    await(
+        () -> {
+          standby = standby.unchanged();
+          return Survey.of(standby).copied().ahead(messages).stream()
+              .findFirst()
+              .map(it -> "the standby lacks " + it + ": see that 'braid mirror run' is running");
+        });
+    await(
+        () ->
+            groupAtWorkOn(messages)
+                .map(it -> "group " + it.name() + " is behind or stuck: stop its workers"));
+  }
+
+  private Optional<GroupInfo> groupAtWorkOn(List<Span> messages) {
+    source = source.refreshed();
+    Survey survey = Survey.of(source);
+    List<Span> retained = messages.stream().filter(it -> !survey.isRetired(it.lane())).toList();
+    List<GroupInfo> behind =
+        source.groups().stream()
+            .filter(it -> !survey.progressOf(it.id()).ahead(retained).isEmpty())
+            .toList();
+    if (behind.isEmpty()) {
+      return Optional.empty();
+    }
+    Set<Integer> atWork =
+        source.admin().inspect(source.view()).stream()
+            .flatMap(it -> it.workers().stream())
+            .map(NodeReport.OfWorker::group)
+            .collect(Collectors.toSet());
+    return behind.stream().filter(it -> atWork.contains(it.id())).findFirst();
+  }
+
+  /** Asks until there is no obstacle, and throws the last if time runs out. */
+  private void await(Supplier<Optional<String>> question) {
+    for (var obstacle = ask(question); obstacle.isPresent(); obstacle = ask(question)) {
+      if (patience.minusNanos(System.nanoTime() - began).isNegative()) {
+        throw new IllegalStateException(obstacle.get());
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  private static Optional<String> ask(Supplier<Optional<String>> question) {
+    try {
+      return question.get();
+    } catch (BraidException e) {
+      if (!StandbyWriter.mayPass(e)) {
+        throw e;
+      }
+      return Optional.of(e.getMessage());
+    }
+  }
+}

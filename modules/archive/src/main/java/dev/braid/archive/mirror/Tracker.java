@@ -1,0 +1,161 @@
+package dev.braid.archive.mirror;
+
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneState;
+import dev.braid.protocol.model.StandbyWrite;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/**
+ * Moves a standby's groups past what the source's have handled. Every copier runs one, since what
+ * each commits is true whenever it arrives, and only raises a group's progress.
+ */
+final class Tracker {
+  /** A copier that is frozen for longer may then save its last batch again. */
+  private static final Duration REMEMBER_RETIRED = Duration.ofHours(12);
+
+  /** A search is dear, so it waits until a group has stood still for so many rounds. */
+  private static final int STILL_ROUNDS = 2;
+
+  private static final int CONCURRENT_CALLS = 16;
+  private static final int LANES_PER_CALL = 100;
+
+  private final Samples samples = new Samples();
+  private final OwedSearch search;
+  private SiteTopic source;
+  private SiteTopic standby;
+
+  /** How many rounds in a row have had each. */
+  private Map<Placement.Doubt, Integer> doubts = Map.of();
+
+  private Map<Long, Long> retiredAt = Map.of();
+
+  Tracker(Pairing pairing) {
+    source = pairing.source();
+    standby = pairing.standby();
+    search = new OwedSearch(source.admin(), standby.admin());
+  }
+
+  /**
+   * Makes one round, and returns whether that covered every setting, group and lane.
+   *
+   * @param exactly whether to search for the place of every group that is behind
+   */
+  boolean follow(boolean exactly) {
+    standby = standby.unchanged();
+    Survey copies = Survey.of(standby); // First, so that the source knows every lane in it.
+    samples.add(copies);
+    Survey first = Survey.of(source);
+    source = source.refreshed();
+    boolean parks = source.groups().stream().anyMatch(it -> it.deadLetters().isPresent());
+    Survey second = parks ? Survey.of(source) : first;
+
+    boolean whole = Settings.follow(source, standby);
+    // Moving one group lets retention drop messages, so every other must hold them first.
+    List<LaneState> lanes = copies.lanes().values().stream().filter(this::hasEveryGroup).toList();
+    List<StandbyWrite> writes = new ArrayList<>(longRetired(copies, first));
+    for (LaneState lane : lanes) {
+      if (whole && lane.followed() < lane.end()) {
+        writes.add(new StandbyWrite.Followed(lane.lane(), lane.end()));
+      }
+    }
+    List<Placement> placements = new ArrayList<>();
+    for (GroupInfo group : source.groups()) {
+      Optional<SourceProgress> progress = SourceProgress.of(group, first, second);
+      whole &= progress.isPresent();
+      if (progress.isPresent() && !group.isOvertaken()) {
+        for (LaneState lane : lanes) {
+          cursorOf(group, lane)
+              .ifPresent(it -> placements.add(new Placement(lane, it, progress.get(), samples)));
+        }
+      }
+    }
+    writes.addAll(settled(placements, exactly));
+    commit(writes);
+    return whole
+        && copies.silent().isEmpty()
+        && first.silent().isEmpty()
+        && lanes.size() == copies.lanes().size();
+  }
+
+  private Optional<GroupInfo> followerOf(GroupInfo group) {
+    return standby.group(group.name()).filter(it -> it.followed() == group.id());
+  }
+
+  private Optional<LaneState.OfGroup> cursorOf(GroupInfo group, LaneState lane) {
+    return followerOf(group).flatMap(it -> lane.cursorOf(it.id()));
+  }
+
+  private boolean hasEveryGroup(LaneState lane) {
+    return source.groups().stream()
+        .allMatch(
+            it ->
+                cursorOf(it, lane).isPresent()
+                    || followerOf(it).filter(GroupInfo::isOvertaken).isPresent());
+  }
+
+  private List<StandbyWrite.Handled> settled(List<Placement> placements, boolean exactly) {
+    Map<Placement.Doubt, Integer> seen = new ConcurrentHashMap<>();
+    Map<Placement.Doubt, Integer> before = doubts;
+    doubts = Map.of(); // If a search fails, it is tried again.
+    List<StandbyWrite.Handled> writes =
+        placements.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_CALLS,
+                    placement -> {
+                      for (Placement.Doubt doubt : placement.doubts()) {
+                        seen.put(doubt, before.getOrDefault(doubt, 0) + 1);
+                        if (exactly || seen.get(doubt) == STILL_ROUNDS) {
+                          placement.settle(doubt, search.firstOwed(doubt));
+                        }
+                      }
+                      return placement.write();
+                    }))
+            .flatMap(Optional::stream)
+            .toList();
+    doubts = seen;
+    return writes;
+  }
+
+  private void commit(List<StandbyWrite> writes) {
+    var _ =
+        writes.stream().collect(Collectors.groupingBy(it -> Ids.logOf(it.lane()))).values().stream()
+            .flatMap(it -> it.stream().gather(Gatherers.windowFixed(LANES_PER_CALL)))
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_CALLS,
+                    some -> {
+                      long lane = some.getFirst().lane();
+                      standby.admin().writeStandby(standby.view(), lane, standby.name(), some);
+                      return some;
+                    }))
+            .toList();
+  }
+
+  private List<StandbyWrite> longRetired(Survey copies, Survey originals) {
+    List<StandbyWrite> writes = new ArrayList<>();
+    long now = System.nanoTime();
+    Map<Long, Long> since = new HashMap<>();
+    for (LaneState lane : copies.lanes().values()) {
+      for (LaneState.Copied copied : lane.copied()) {
+        if (originals.isRetired(copied.source())) {
+          since.put(copied.source(), retiredAt.getOrDefault(copied.source(), now));
+          if (now - since.get(copied.source()) > REMEMBER_RETIRED.toNanos()) {
+            writes.add(new StandbyWrite.Retired(lane.lane(), copied.source()));
+          }
+        }
+      }
+    }
+    retiredAt = since;
+    return writes;
+  }
+}

@@ -1,0 +1,204 @@
+package dev.braid.broker.intake;
+
+import dev.braid.broker.lane.Batch;
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.StandbyLanes;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.load.Meter;
+import dev.braid.broker.load.Meters;
+import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Refusal;
+import dev.braid.protocol.wire.Result;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Admits a mirror's writes to a standby, counts them as heat, and tells a mirror of lanes. */
+public final class StandbyIntake {
+  private static final long QUEUED_BYTES = 4 << 20;
+
+  /** A meter takes a batch for the burst after a stall, so each is spread over so many steps. */
+  private static final int SPREAD_STEPS = 20;
+
+  private final LeaderContext context;
+  private final TopicQuotas quotas;
+  private final Meters meters;
+  private final Runnable onOffered;
+  private final Map<Long, ArrayDeque<ByteSlice>> unmetered = new TreeMap<>();
+  private long queuedBytes;
+
+  public StandbyIntake(LeaderContext context, Intake intake, Meters meters, Runnable onOffered) {
+    this.context = context;
+    this.quotas = intake.quotas;
+    this.meters = meters;
+    this.onOffered = onOffered;
+  }
+
+  /** What a producer is told. A standby may have been promoted, and this log yet to hear of it. */
+  static Refusal refusalIn(Lane lane) {
+    return lane.role() == TopicRole.STANDBY
+        ? new Refusal.Busy("the topic is a standby at this site")
+        : new Refusal.Rejected(
+            new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic is fenced at this site"));
+  }
+
+  /** It answers after a commit, so a deposed leader does not. */
+  public void inspect(Operation.InspectLanes request, Consumer<Result> done) {
+    context
+        .proposals()
+        .hurry(
+            Batch.NOTHING,
+            _ ->
+                done.accept(
+                    new Result.LaneStates(
+                        context.lanes().all().stream()
+                            .filter(it -> it.info().topic() == request.topic())
+                            .map(it -> StandbyLanes.stateOf(context.lanes(), it))
+                            .toList())));
+  }
+
+  public void write(Operation.WriteStandby request, Consumer<Result> done) {
+    int bytes = request.bytes();
+    Optional<Result> refusal = refusalOf(request, bytes);
+    if (refusal.isPresent()) {
+      done.accept(refusal.get());
+      return;
+    }
+    queuedBytes += bytes;
+    for (StandbyWrite write : request.writes()) {
+      if (write instanceof StandbyWrite.Copy copy) {
+        quotas.onAdmitted(context.lanes().get(copy.lane()), copy.bytes());
+        meterLater(copy);
+      }
+    }
+    context
+        .proposals()
+        .hurry(
+            new Command.WriteStandby(request.topic(), request.writes()),
+            outcome -> {
+              queuedBytes -= bytes;
+              done.accept(resultOf(StandbyLanes.Outcome.values()[(int) outcome]));
+            });
+  }
+
+  private static Result resultOf(StandbyLanes.Outcome outcome) {
+    return switch (outcome) {
+      case DONE -> new Result.Written();
+      case NOT_WRITABLE -> Result.Failed.of(Problem.Code.OVERTAKEN, "a lane has been sealed");
+      case GAP ->
+          Result.Failed.of(
+              Problem.Code.INVALID,
+              "the standby lacks earlier messages: delete it, and start the mirror again");
+      case NO_SUCH_STANDBY ->
+          Result.Failed.of(Problem.Code.UNKNOWN_TOPIC, "there is no such standby");
+    };
+  }
+
+  private Optional<Result> refusalOf(Operation.WriteStandby request, int bytes) {
+    Optional<TopicInfo> topic = StandbyLanes.find(context.lanes(), request.topic());
+    if (topic.isEmpty()) {
+      return Optional.of(resultOf(StandbyLanes.Outcome.NO_SUCH_STANDBY));
+    } else if (context.node().format().get() < Command.Import.FORMAT) {
+      return Optional.of(Imports.invalid("a standby needs a later format"));
+    } else if (queuedBytes > QUEUED_BYTES) {
+      return Optional.of(Imports.unavailable("log " + context.log() + " is overloaded"));
+    } else if (bytes > 0 && context.replica().availableBytes() <= queuedBytes + bytes) {
+      return Optional.of(Imports.unavailable("the disks of log " + context.log() + " are full"));
+    }
+    return request.writes().stream()
+        .map(it -> refusalOf(it, topic.get()))
+        .filter(Objects::nonNull)
+        .findFirst();
+  }
+
+  /** Null if there is none. */
+  private Result refusalOf(StandbyWrite write, TopicInfo topic) {
+    return switch (write) {
+      case StandbyWrite.Copy copy -> {
+        Lane lane = context.lanes().get(copy.lane());
+        if (lane == null || lane.info().topic() != topic.id() || lane.isSealed()) {
+          yield resultOf(StandbyLanes.Outcome.NOT_WRITABLE);
+        } else if (!isSound(copy, lane.info().range())) {
+          yield Imports.invalid("a copy is malformed, or does not belong in lane " + lane.id());
+        }
+        String overQuota = quotas.objection(lane, 0, true);
+        yield overQuota == null ? null : Imports.unavailable(overQuota);
+      }
+      case StandbyWrite.Handled handled -> {
+        Lane lane = context.lanes().get(handled.lane());
+        var ranges = handled.slices().stream().map(StandbyWrite.Reached::range).toList();
+        if (lane == null) {
+          yield resultOf(StandbyLanes.Outcome.NOT_WRITABLE);
+        }
+        yield lane.info().range().isTiledBy(ranges)
+            ? null
+            : Imports.invalid("the slices do not cover lane " + lane.id());
+      }
+      case StandbyWrite.Retired _, StandbyWrite.Followed _ -> null;
+    };
+  }
+
+  private static boolean isSound(StandbyWrite.Copy copy, Range lane) {
+    boolean sound =
+        copy.source() > 0
+            && copy.from() >= 0
+            && copy.from() < copy.to()
+            && copy.offsets().size() == copy.records().size()
+            && lane.contains(copy.range().start())
+            && lane.contains(copy.range().end() - 1);
+    long next = copy.from();
+    for (int i = 0; sound && i < copy.records().size(); i++) {
+      ByteSlice it = copy.records().get(i);
+      long offset = copy.offsets().get(i);
+      try {
+        Records.validate(it.bytes(), it.from(), it.length());
+      } catch (MalformedException _) {
+        return false;
+      }
+      sound =
+          next <= offset
+              && offset < copy.to()
+              && copy.range().contains(Records.position(it.bytes(), it.from(), it.length()));
+      next = offset + 1;
+    }
+    return sound;
+  }
+
+  private void meterLater(StandbyWrite.Copy copy) {
+    if (unmetered.isEmpty()) {
+      context.schedule(context.node().loop().untilNext(Meter.STEP_NANOS), this::meter);
+    }
+    unmetered.computeIfAbsent(copy.lane(), _ -> new ArrayDeque<>()).addAll(copy.records());
+  }
+
+  private void meter() {
+    unmetered.keySet().removeIf(id -> context.lanes().find(id).map(Lane::isSealed).orElse(true));
+    unmetered.forEach(
+        (lane, records) -> {
+          Meter meter = meters.of(context.lanes().get(lane));
+          for (int left = Math.ceilDiv(records.size(), SPREAD_STEPS); left > 0; left--) {
+            ByteSlice it = records.remove();
+            long position = Records.position(it.bytes(), it.from(), it.length());
+            meter.offer(position, it.bytes(), it.from(), it.length(), false);
+            meter.onSaved();
+          }
+        });
+    unmetered.values().removeIf(ArrayDeque::isEmpty);
+    onOffered.run();
+    if (!unmetered.isEmpty()) {
+      context.schedule(context.node().loop().untilNext(Meter.STEP_NANOS), this::meter);
+    }
+  }
+}

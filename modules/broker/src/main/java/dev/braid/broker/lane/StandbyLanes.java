@@ -1,0 +1,191 @@
+package dev.braid.broker.lane;
+
+import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.LaneState;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Applies a mirror's writes to a standby. Each lane of the source counts as a named producer, whose
+ * numbers are its offsets. So its {@link Watermarks} follow the standby's own splits and merges,
+ * and each message is saved once, whichever copiers send it. {@code mirror.pml} is the model.
+ */
+public final class StandbyLanes {
+  /** What became of a command: it stops at the first write that fails. */
+  public enum Outcome {
+    DONE,
+    /** A lane is sealed or frozen, or awaits its parents' watermarks. */
+    NOT_WRITABLE,
+    /** The messages before a copy are missing. */
+    GAP,
+    NO_SUCH_STANDBY;
+
+    @SuppressWarnings("EnumOrdinal") // It never leaves the process.
+    long code() {
+      return ordinal();
+    }
+  }
+
+  /** The watermarks count towards no principal's limit. */
+  private static final int OWNER = 0;
+
+  private static final int MAX_SLICES = 1_024;
+
+  private final Lanes lanes;
+  private final int topic;
+  private final WatermarkTable table;
+
+  private StandbyLanes(Lanes lanes, int topic) {
+    this.lanes = lanes;
+    this.topic = topic;
+    this.table = lanes.namedProducers().table();
+  }
+
+  /** The standby of that name, in the log's catalog. */
+  public static Optional<TopicInfo> find(Lanes lanes, String name) {
+    return lanes.catalog().topics().stream()
+        .filter(it -> it.name().equals(name) && it.role() == TopicRole.STANDBY)
+        .findAny();
+  }
+
+  /** The records must be slices of the entry's frame. */
+  static Outcome apply(Lanes lanes, Command.WriteStandby command, Entry entry, byte[] frame) {
+    Optional<TopicInfo> topic = find(lanes, command.topic());
+    if (topic.isEmpty()) {
+      return Outcome.NO_SUCH_STANDBY;
+    }
+    StandbyLanes standby = new StandbyLanes(lanes, topic.get().id());
+    for (StandbyWrite write : command.writes()) {
+      switch (write) {
+        case StandbyWrite.Copy copy -> {
+          Outcome outcome = standby.copy(copy, entry, frame);
+          if (outcome != Outcome.DONE) {
+            return outcome;
+          }
+        }
+        case StandbyWrite.Handled handled -> standby.raise(handled);
+        case StandbyWrite.Followed followed -> standby.raise(followed);
+        case StandbyWrite.Retired retired -> standby.table.remove(standby.topic, retired.source());
+      }
+    }
+    return Outcome.DONE;
+  }
+
+  /** Not if its parent's log had a later catalog, by which producers may have written. */
+  private static boolean isStandby(Lanes lanes, Lane lane) {
+    return lane.role() == TopicRole.STANDBY
+        && lane.birth().knownVersion() <= lanes.catalog().version();
+  }
+
+  /** Null unless it is one of the standby's. */
+  private Lane laneOf(long id) {
+    Lane lane = lanes.get(id);
+    return lane != null && lane.info().topic() == topic && isStandby(lanes, lane) ? lane : null;
+  }
+
+  private Outcome copy(StandbyWrite.Copy copy, Entry entry, byte[] frame) {
+    Lane lane = laneOf(copy.lane());
+    long start = copy.range().start();
+    long end = copy.range().end();
+    Watermarks known = table.get(topic, copy.source());
+    if (!LaneSeals.isWritable(lane) || lanes.namedProducers().isAwaited(topic, OWNER, start, end)) {
+      return Outcome.NOT_WRITABLE;
+    } else if (copy.from() > 0 && (known == null || !known.covers(copy.from(), start, end))) {
+      return Outcome.GAP;
+    }
+    List<ByteSlice> fresh = new ArrayList<>(copy.records().size());
+    for (int i = 0; i < copy.records().size(); i++) {
+      ByteSlice record = copy.records().get(i);
+      long position = Records.position(frame, record.from(), record.length());
+      if (known == null || !known.covers(copy.offsets().get(i) + 1, position, position + 1)) {
+        fresh.add(record);
+      } else {
+        lanes.openSegment().onRefused(lane.id(), record.length());
+      }
+    }
+    CopiedLanes.add(fresh, lanes, lane, entry, frame);
+    var marks = List.of(new Watermarks.Mark(start, end, copy.to(), 0));
+    table.merge(topic, copy.source(), new Watermarks(OWNER, 0, 0, 0, start, end, 0, marks));
+    return Outcome.DONE;
+  }
+
+  private void raise(StandbyWrite.Followed followed) {
+    Lane lane = laneOf(followed.lane());
+    if (lane != null) {
+      lane.followed = Math.max(lane.followed, Math.min(followed.offset(), lane.end()));
+    }
+  }
+
+  /** No worker has been sent anything, so the slices can be replaced with no recall. */
+  private void raise(StandbyWrite.Handled handled) {
+    Lane lane = laneOf(handled.lane());
+    Cursor cursor = lane == null ? null : lane.cursor(handled.group());
+    if (cursor == null) {
+      return;
+    }
+    List<Slice> raised = new ArrayList<>();
+    for (Slice old : cursor.slices()) {
+      for (StandbyWrite.Reached reached : handled.slices()) {
+        if (reached.range().overlaps(old.range())) {
+          Range range = reached.range().intersect(old.range());
+          long offset = Math.max(old.offset(), Math.min(reached.offset(), lane.end()));
+          boolean joins = !raised.isEmpty() && raised.getLast().offset() == offset;
+          long start = joins ? raised.removeLast().range().start() : range.start();
+          raised.add(new Slice(0, new Range(start, range.end()), offset, 0));
+        }
+      }
+    }
+    if (raised.size() <= MAX_SLICES) {
+      List<Long> grants = cursor.slices().stream().map(Slice::grant).toList();
+      lanes.reslice(new Command.Reslice(lane.id(), handled.group(), grants, raised));
+    }
+  }
+
+  /** Of any topic's lane. */
+  public static LaneState stateOf(Lanes lanes, Lane lane) {
+    Range range = lane.info().range();
+    List<LaneState.Copied> copied = new ArrayList<>();
+    boolean isStandby = isStandby(lanes, lane);
+    if (isStandby) {
+      for (var source : lanes.namedProducers().table().of(lane.info().topic()).entrySet()) {
+        for (Watermarks.Mark mark : source.getValue().marks()) {
+          if (mark.start() < range.end() && range.start() < mark.end()) {
+            Range part = range.intersect(new Range(mark.start(), mark.end()));
+            copied.add(new LaneState.Copied(source.getKey(), part, mark.last()));
+          }
+        }
+      }
+    }
+    List<LaneState.OfGroup> groups = lane.cursors().stream().map(StandbyLanes::stateOf).toList();
+    return new LaneState(
+        lane.id(),
+        range,
+        lane.index().start(),
+        lane.end(),
+        isStandby,
+        lane.followed,
+        copied,
+        groups);
+  }
+
+  private static LaneState.OfGroup stateOf(Cursor cursor) {
+    Parking parking = cursor.parking();
+    return new LaneState.OfGroup(
+        cursor.group(),
+        cursor.slices().stream()
+            .map(it -> new StandbyWrite.Reached(it.range(), it.offset()))
+            .toList(),
+        parking.subKeys().stream()
+            .filter(_ -> !parking.inherited())
+            .map(it -> it.subKey().position())
+            .toList(),
+        parking.inherited());
+  }
+}

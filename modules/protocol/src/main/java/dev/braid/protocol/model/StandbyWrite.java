@@ -1,0 +1,51 @@
+package dev.braid.protocol.model;
+
+import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.codec.Tag;
+import java.util.List;
+
+/** What a mirror commits in a standby. Each may be repeated, or come late, with no harm. */
+public sealed interface StandbyWrite {
+  /** One of the standby's. */
+  long lane();
+
+  /** Those of its records. */
+  default int bytes() {
+    return this instanceof Copy copy ? copy.records.stream().mapToInt(ByteSlice::length).sum() : 0;
+  }
+
+  /**
+   * All of a source lane's messages that are in a range, and between two offsets. The lane saves
+   * those that the topic lacks.
+   *
+   * @param offsets each record's, in the source lane
+   */
+  @Tag(1)
+  record Copy(
+      long lane,
+      long source,
+      Range range,
+      long from,
+      long to,
+      List<Long> offsets,
+      List<ByteSlice> records)
+      implements StandbyWrite {}
+
+  /** Raises a group's progress. The slices cover the lane, in order. */
+  @Tag(2)
+  record Handled(long lane, int group, List<Reached> slices) implements StandbyWrite {}
+
+  /** The lane's log forgets how far a source lane was copied, long after that was retired. */
+  @Tag(3)
+  record Retired(long lane, long source) implements StandbyWrite {}
+
+  /**
+   * Since the lane ended at this offset, the standby has had all its source's groups and settings.
+   * Retention keeps what is later, since a group that it lacks may be owed that.
+   */
+  @Tag(4)
+  record Followed(long lane, long offset) implements StandbyWrite {}
+
+  /** A group has handled this range's messages below this offset. */
+  record Reached(Range range, long offset) {}
+}
