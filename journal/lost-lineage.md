@@ -38,10 +38,8 @@ Their intact logs then stopped. Each refusal rested on an argument.
 
 ## What is left
 
-Each has a page and a marked test.
+[Repeats in a copy](bugs/copied-history-repeats.md) and [a second cluster](retired-controller.md) were fixed later. Each of these has a page and a marked test.
 
-- [copied-history-repeats](bugs/copied-history-repeats.md): a send that was in doubt may be stored twice, with one ID.
-- [two-clusters-after-a-rollback](bugs/two-clusters-after-a-rollback.md): if the controller itself has moved, no node of the two histories may dial the other.
 - [refused-after-a-rollback](bugs/refused-after-a-rollback.md): one forgotten node that has no log's majority stops, and its copies must be exported.
 - [client-of-a-lost-history](bugs/client-of-a-lost-history.md): clients that ran on must be restarted.
 

@@ -1185,3 +1185,9 @@ The replica must be a founder in term 0 that has lost no data, and wait for just
 A model that did not write the change read it, ran nothing, and found it sound: the old assertion wanted an audit line that the manual does not promise, and the new one fails if a send passes the quota, or if none is sent.
 But sends are judged only in the 4 s after a node is killed, when a failover also holds some back, and the node now fails 4 s after the split, no longer as soon as the quota holds.
 "It also excuses less time" is not shown: the wait for a split is no longer excused, but a fixed 4 s replaces a wait that ended at the audit line.
+
+## `oldDisksFindTheControllerThatHasLeftThem`
+
+This marked test of `UnrepairedRollbackTest` had never passed. It wanted the old disks merged into the later cluster, which [was rejected](retired-controller.md#options).
+`RetiredControllerTest.theyAcknowledgeNothing` has the same faults and timing, and two shorter waits. It requires that the old nodes acknowledge no send, and that the later cluster keeps every message and takes more.
+`aSendThatWasInDoubtIsStoredOnce` moved unchanged to `CopiedHistoryTest`.

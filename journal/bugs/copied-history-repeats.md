@@ -1,6 +1,6 @@
 # copied-history-repeats
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: the developer of [lost-lineage](../lost-lineage.md), by reading. A script has since shown it in the simulator
 
@@ -13,10 +13,27 @@ A handler that is idempotent by the ID is not harmed.
 
 `HistoryCopier` copies all that follows the offset at which two histories part. The log deduplicates by sequence numbers in a lane, and stored records do not carry those.
 
-## Why it is open
+## Fix
 
-No fix was built. The copier would have to look for each ID in all that the log has stored since, and in its children.
+A message may be sent again before the copy or after it, so there are three rules.
+
+| It is sent again | Rule |
+| --- | --- |
+| before the copy | The copier reads every lane that has had the position, in any log, and leaves out the records that it finds (`RepeatSearch`) |
+| later, as a retry | Before that search, the log commits that it has forgotten its producers. It then refuses any send that is in doubt, which fails as "unknown" |
+| later, as a named producer's replay | After the copy, the log takes the other history's watermarks |
+
+The search keeps at most 100,000 rows. With more, it looks for half as many records at a time.
+
+Two narrow races are left, and are limits of promise 4. In both, the copies have one ID.
+
+- A named producer replays a record while the copy is under way. To take the watermarks first would close that. But the log would then drop a replay of what a damaged folder never delivers, and a loss is worse than a repeat.
+- The reopened log has told a producer that its lane was sealed without the send, and the producer then cannot reach the child until the search has ended. That send is no longer in doubt, so no log can tell it from a new one.
+
+## Cost
+
+The copy begins a second later, reads those lanes once for each lane that it copies, and waits for their logs. Sends that are in doubt in that log at that moment fail as "unknown".
 
 ## Test
 
-`UnrepairedRollbackTest.aSendThatWasInDoubtIsStoredOnce`, marked.
+`CopiedHistoryTest`. No test has over 100,000 repeats.

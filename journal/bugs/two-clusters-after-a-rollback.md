@@ -1,6 +1,6 @@
 # two-clusters-after-a-rollback
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: the developer of [lost-lineage](../lost-lineage.md), by reading. A script has since shown it in the simulator
 
@@ -13,13 +13,16 @@ They reopened as a second cluster with the same ID. Clients whose seeds still na
 
 A node dials its seeds only while it has no controller. So no node of either history dials the other, and neither can know.
 
-## Why it is open
+## Fix
 
-No fix was built. The later cluster could go on dialling seeds that it no longer lists. But the runbook takes a retired node out of the seeds, and the cluster would then merge with whatever old copy answered there.
-Empty a retired node's folder, and take it out of the clients' seeds.
+The controller keeps dialling the addresses that its voters have left. An old copy that answers there serves nothing, and stops if it has begun another history. [The journal](../retired-controller.md) has the options, and the case that nothing can notice.
 
-By reading, a node may also join both groups, if it takes the lost directory just before its replica of the controller has rejoined. No script has shown that.
+By reading, a node may also join two groups that are being merged, if it takes the lost directory just before its replica of the controller has rejoined. No script has shown that.
+
+## Cost
+
+Once three voters have left, five dials a second to each of up to twelve addresses. For half a second after its restart, a replica of the controller confirms no map and takes no command.
 
 ## Test
 
-`UnrepairedRollbackTest.oldDisksFindTheControllerThatHasLeftThem`, marked.
+`RetiredControllerTest`.

@@ -111,7 +111,8 @@ final class Dialer implements Network {
       NettyConnection connection,
       CompletableFuture<Boolean> shaken) {
     Handshake handshake =
-        new Handshake(tls.get(), address, loop, connection, why -> report(address, why));
+        new Handshake(
+            tls.get(), address, loop, connection, why -> report(address, connection, why));
     Future<Channel> opened =
         open(
             address,
@@ -123,7 +124,7 @@ final class Dialer implements Network {
           if (inTime) {
             UNREACHABLE.onReached(address);
           } else if (opened.cancel(false)) {
-            report(address, "connection timed out");
+            report(address, connection, "connection timed out");
           } else if (opened.isSuccess() && !handshake.hasHandedOver()) {
             opened.getNow().close();
           }
@@ -160,13 +161,13 @@ final class Dialer implements Network {
   private static void fail(Address address, NettyConnection connection, Throwable cause) {
     String why =
         cause instanceof UnknownHostException ? "unknown host" : String.valueOf(cause.getMessage());
-    report(address, why);
+    report(address, connection, why);
     connection.dial.failure = Optional.of(why);
     connection.onClosed();
   }
 
-  private static void report(Address address, String why) {
-    if (UNREACHABLE.onFailed(address, System.nanoTime())) {
+  private static void report(Address address, NettyConnection connection, String why) {
+    if (connection.listener.expectsAnAnswer() && UNREACHABLE.onFailed(address, System.nanoTime())) {
       LOG.warn("cannot reach {}: {}", address, why);
     }
   }

@@ -85,6 +85,10 @@ final class Rollback {
     producer.crash();
   }
 
+  void assertThatAllIsStored() {
+    assertThat(cluster.readAll()).containsAll(owed).doesNotHaveDuplicates();
+  }
+
   /** Every key can be written, and a new group gets all that is owed; and again after a restart. */
   void assertThatAllIsDelivered(String topic) {
     for (String name : List.of("first", "second")) {
@@ -92,7 +96,7 @@ final class Rollback {
       cluster.awaitWhole();
       assertThat(cluster.nodes()).allMatch(SimNode::isReady);
       send(topic, IntStream.range(0, 100).mapToObj(i -> name + i));
-      assertThat(cluster.readAll()).containsAll(owed).doesNotHaveDuplicates();
+      assertThatAllIsStored();
       SimGroup group = cluster.group(topic, name);
       cluster.worker(group);
       cluster.await(Promise.SAVED, group::hasCaughtUp, group::debt);

@@ -9,18 +9,15 @@ import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
-import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
-import dev.braid.sim.cluster.Trap;
 import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,43 +41,6 @@ class UnrepairedRollbackTest {
     rollback.send("orders", rollback.ledLogs());
 
     rollback.goBack();
-
-    rollback.assertThatAllIsDelivered("orders");
-  }
-
-  @Test
-  @KnownBug("two-clusters-after-a-rollback")
-  void oldDisksFindTheControllerThatHasLeftThem() {
-    Rollback rollback = new Rollback(cluster);
-    IntStream.range(0, 3).forEach(_ -> cluster.addNode());
-    List.of(3, 2, 1).forEach(this::drain);
-    rollback.send("orders", rollback.ledLogs());
-    cluster.nodes().subList(0, 2).forEach(it -> it.machine().kill());
-    world.runFor(40 * SECOND);
-
-    rollback.goBack();
-
-    rollback.assertThatAllIsDelivered("orders");
-  }
-
-  @Test
-  @KnownBug("copied-history-repeats")
-  void aSendThatWasInDoubtIsStoredOnce() {
-    Rollback rollback = new Rollback(cluster);
-    List<SimNode> added = Stream.generate(cluster::addNode).limit(3).toList();
-    drain(3);
-    rollback.send("orders", rollback.ledLogs());
-    SimProducer producer = cluster.producer("orders");
-    Trap answers = cluster.aim().atReply(Reply.Acks.class, _ -> true).always().drop();
-    Sent sent = producer.send("merchant", "order");
-    world.runFor(SECOND / 2);
-
-    added.forEach(it -> it.machine().losePower());
-    rollback.goBack();
-    answers.disarm();
-    cluster.await("it is saved", sent::isSaved);
-    world.runFor(8 * SECOND);
-    added.forEach(SimNode::start);
 
     rollback.assertThatAllIsDelivered("orders");
   }

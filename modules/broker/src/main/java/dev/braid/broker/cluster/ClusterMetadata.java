@@ -435,6 +435,12 @@ public final class ClusterMetadata {
     return Optional.ofNullable(logs.get(id));
   }
 
+  public boolean hasReplicasOn(int node) {
+    return logs().stream()
+        .flatMap(log -> log.replicas().stream())
+        .anyMatch(it -> it.node() == node);
+  }
+
   public Collection<TopicInfo> topics() {
     return topics.values();
   }

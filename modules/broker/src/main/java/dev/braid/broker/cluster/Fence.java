@@ -301,9 +301,7 @@ public final class Fence {
   /** It holds nothing, so no backup need have had it. */
   private boolean isDrained(int node) {
     return metadata.node(node).filter(it -> !it.draining()).isEmpty()
-        && metadata.logs().stream()
-            .flatMap(log -> log.replicas().stream())
-            .noneMatch(it -> it.node() == node);
+        && !metadata.hasReplicasOn(node);
   }
 
   /** Of a node that has yet to be admitted. */

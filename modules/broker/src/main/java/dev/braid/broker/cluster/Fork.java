@@ -87,6 +87,26 @@ public record Fork(int node, ClusterMetadata ofNode, ClusterMetadata ofControlle
                 it -> ofNode.node(it.id()).filter(own -> own.info().equals(it.info())).isPresent());
   }
 
+  /**
+   * Whether the node's history has retired or replaced the disk of each of the controller's voters,
+   * and no merge has begun. Such a controller is a copy of any age, to which nothing gives way.
+   */
+  public boolean isControllerRetired() {
+    return !isPartlyRecovered()
+        && ofController
+            .log(Ids.CONTROLLER_LOG)
+            .filter(log -> log.voters().stream().allMatch(this::isRetired))
+            .isPresent();
+  }
+
+  private boolean isRetired(ReplicaId voter) {
+    int id = voter.node();
+    long incarnation = ofController.incarnationOf(id);
+    return ofNode.knows(ofController.history().at(voter.generation()))
+        && (!ofNode.hasReplicasOn(id)
+            || (incarnation != 0 && ofNode.incarnationOf(id) > incarnation));
+  }
+
   /** The last point of each of the node's terms that the controller does not know to its end. */
   public List<History.Point> lostTerms() {
     Stream<History.Point> ends =

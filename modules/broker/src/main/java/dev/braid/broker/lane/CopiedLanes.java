@@ -7,6 +7,7 @@ import dev.braid.protocol.model.Records;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The lanes into which a log copies the messages of its other history. Each replica of that history
@@ -42,10 +43,16 @@ final class CopiedLanes {
     }
     Lane lane =
         lanes.find(before.lane).filter(LaneSeals::isWritable).orElseGet(() -> open(source.lane()));
-    int held = (int) (before.next - copy.offset());
-    add(copy.records().subList(held, copy.records().size()), lanes, lane, entry, frame);
+    Stream<ByteSlice> news = copy.records().stream().skip(before.next - copy.offset());
+    add(news.filter(it -> it.length() > 0).toList(), lanes, lane, entry, frame);
     copies.put(source, new Progress(source, lane.id(), end));
     return end;
+  }
+
+  void apply(Command.CopyWatermarks copy) {
+    if (!lanes.isDeleted(copy.topic())) {
+      lanes.namedProducers().table().merge(copy.topic(), copy.rows(), lanes.clock().uptimeMillis());
+    }
   }
 
   /** Saves records that no producer's sequence has to admit. */

@@ -4,15 +4,19 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.WatermarkTable;
 import dev.braid.broker.storage.StoredLanes;
 import dev.braid.log.store.StoredLog;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
@@ -23,18 +27,22 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies into a log the messages that only a folder of its other history has, with their IDs. It
- * first finds, in each lane, the offset at which the histories part. It has one request under way
- * at a time, and changes the folder only to mark it as copied.
+ * first finds, in each lane, the offset at which the histories part, and leaves out what producers
+ * have sent again. It has one request under way at a time, and changes the folder only to mark it
+ * as copied.
  */
 final class HistoryCopier {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
@@ -42,6 +50,11 @@ final class HistoryCopier {
 
   /** Between two pages, so that the log's producers keep most of it. */
   private static final long PAUSE_NANOS = 10 * Clock.MILLISECOND;
+
+  /** For a retry that a sealed lane has passed on to be stored, and for its lane to be listed. */
+  private static final long RETRIES_NANOS = Clock.SECOND;
+
+  private static final int PRODUCERS_IN_A_PAGE = 64;
 
   enum State {
     COPYING,
@@ -58,6 +71,10 @@ final class HistoryCopier {
   private final Folder folder;
   private final ArrayDeque<Lane> uncompared = new ArrayDeque<>();
   private final ArrayDeque<Rest> rests = new ArrayDeque<>();
+
+  /** The offset below which both histories are known to have the same messages. */
+  private final Map<LaneInfo, Long> shared = new HashMap<>();
+
   private StoredLanes stored;
   private State state = State.COPYING;
   private long call;
@@ -108,8 +125,11 @@ final class HistoryCopier {
     Lane lane = uncompared.poll();
     if (lane != null) {
       search(lane, lane.index().start(), lane.end(), true);
-    } else if (rests.isEmpty() || rests.stream().anyMatch(this::provesFork)) {
-      copyNext();
+    } else if (rests.isEmpty()) {
+      markAsCopied();
+    } else if (rests.stream().anyMatch(this::provesFork)) {
+      // From now on the log refuses a send that is in doubt, which no search could find in time.
+      commit(new Command.Forget(0), _ -> node.loop().schedule(RETRIES_NANOS, this::copyNext));
     } else {
       end(State.LEFT);
     }
@@ -133,9 +153,8 @@ final class HistoryCopier {
       return;
     }
     long probe = isFirst ? low : (low + high) >>> 1;
-    var read = new Operation.ReadLane(lane.id(), Range.ALL, probe);
-    ask(
-        id -> new PeerMessage.ReadToCompare(name.log(), id, read),
+    readLive(
+        new Operation.ReadLane(lane.id(), Range.ALL, probe),
         result -> {
           if (result instanceof Result.Messages(Page live) && live.from() < high) {
             read(
@@ -145,6 +164,7 @@ final class HistoryCopier {
                         .map(own -> firstId(own).equals(firstId(live))),
                 same -> {
                   if (same) {
+                    shared.put(lane.info(), live.from() + 1);
                     search(lane, live.from() + 1, high, false);
                   } else if (live.from() == probe) {
                     search(lane, low, probe, false);
@@ -174,51 +194,148 @@ final class HistoryCopier {
   private void copyNext() {
     Rest rest = rests.poll();
     if (rest == null) {
-      folder.write(ReplicaFolders.COPIED_FILE, 0, new byte[1]);
-      folder.sync(() -> end(State.COPIED));
+      copyWatermarks(new ArrayDeque<>(stored.lanes().catalog().topics()), 0);
     } else {
       readRecords(
-          rest.lane,
+          rest.lane.id(),
           rest.from,
-          records -> {
-            ByteSlice first = records.getFirst();
-            int checksum = Records.checksum(first.bytes(), first.from());
-            copy(rest.lane, new Command.Source(rest.lane.info(), rest.from, checksum), rest.from);
+          rest.from + 1,
+          first -> {
+            int checksum = Records.checksum(first.getFirst(), 0);
+            var source = new Command.Source(rest.lane.info(), rest.from, checksum);
+            commit(new Command.Copy(source, rest.from, List.of()), next -> resume(source, next));
           });
     }
   }
 
-  private void copy(Lane lane, Command.Source source, long from) {
-    if (from >= lane.end()) {
+  private void resume(Command.Source source, long from) {
+    long end = stored.lanes().get(source.lane().id()).end();
+    if (from < end) {
+      new Stretch(source, from, end).list(from);
+    } else {
       copyNext();
-      return;
     }
-    readRecords(
-        lane,
-        from,
-        records ->
-            ask(
-                id ->
-                    new PeerMessage.CopyIn(name.log(), id, new Command.Copy(source, from, records)),
-                result -> {
-                  node.marks().hit("node.history_copied");
-                  long next = ((Result.Messages) result).page().from();
-                  node.loop().schedule(PAUSE_NANOS, () -> copy(lane, source, next));
-                }));
   }
 
-  private void readRecords(Lane lane, long from, Consumer<List<ByteSlice>> then) {
+  /** The messages between two offsets, for which one search is made. */
+  private final class Stretch {
+    private final Command.Source source;
+    private final long from;
+    private final long to;
+    private final RepeatSearch repeats = new RepeatSearch(HistoryCopier.this::readLive);
+
+    Stretch(Command.Source source, long from, long to) {
+      this.source = source;
+      this.from = from;
+      this.to = to;
+    }
+
+    void list(long next) {
+      if (next >= to || repeats.isFull()) {
+        repeats.run(placesOfRepeats(source.lane()), this::onSearched);
+        return;
+      }
+      readRecords(
+          source.lane().id(),
+          next,
+          to,
+          records -> {
+            records.forEach(repeats::lookFor);
+            list(next + records.size());
+          });
+    }
+
+    private void onSearched() {
+      if (repeats.isFull() && to - from > 1) {
+        new Stretch(source, from, (from + to) >>> 1).list(from);
+      } else {
+        copy(from);
+      }
+    }
+
+    private void copy(long next) {
+      if (next < from || next >= to) {
+        resume(source, next);
+        return;
+      }
+      readRecords(
+          source.lane().id(),
+          next,
+          to,
+          records ->
+              commit(
+                  new Command.Copy(source, next, records.stream().map(this::unlessFound).toList()),
+                  after -> {
+                    node.marks().hit("node.history_copied");
+                    node.loop().schedule(PAUSE_NANOS, () -> copy(after));
+                  }));
+    }
+
+    private ByteSlice unlessFound(byte[] record) {
+      return ByteSlice.of(repeats.hasFound(record) ? new byte[0] : record);
+    }
+  }
+
+  /** Any lane that has had one of its positions, in any log. */
+  private List<Operation.ReadLane> placesOfRepeats(LaneInfo source) {
+    return node.metadata().lineage().lanes().stream()
+        .filter(it -> it.topic() == source.topic() && it.range().overlaps(source.range()))
+        .map(it -> new Operation.ReadLane(it.id(), source.range(), shared.getOrDefault(it, 0L)))
+        .toList();
+  }
+
+  /** Last, since the log then drops a named producer's replay of what they cover. */
+  private void copyWatermarks(ArrayDeque<TopicInfo> topics, long from) {
+    if (topics.isEmpty()) {
+      markAsCopied();
+      return;
+    }
+    int topic = topics.getFirst().id();
+    long now = stored.lanes().clock().uptimeMillis();
+    WatermarkTable table = stored.lanes().namedProducers().table();
+    WatermarkTable.Page page = table.export(topic, Range.ALL, from, PRODUCERS_IN_A_PAGE, now);
+    if (page.next() == 0) {
+      topics.removeFirst();
+    }
+    Runnable next = () -> copyWatermarks(topics, page.next());
+    if (page.rows().length == 0) {
+      node.loop().execute(next);
+    } else {
+      commit(new Command.CopyWatermarks(topic, page.rows()), _ -> next.run());
+    }
+  }
+
+  private void markAsCopied() {
+    if (state == State.COPYING) {
+      folder.write(ReplicaFolders.COPIED_FILE, 0, new byte[1]);
+      folder.sync(() -> end(State.COPIED));
+    }
+  }
+
+  /** One page at most. */
+  private void readRecords(long lane, long from, long to, Consumer<List<byte[]>> then) {
     read(
-        _ -> stored.page(lane.id(), from).map(HistoryCopier::recordsOf).filter(it -> !it.isEmpty()),
+        _ ->
+            stored.page(lane, from).map(it -> recordsOf(it, to - from)).filter(it -> !it.isEmpty()),
         then);
   }
 
-  private static List<ByteSlice> recordsOf(Page page) {
-    List<ByteSlice> records = new ArrayList<>();
-    for (Page.Reader reader = new Page.Reader(page); reader.hasNext(); ) {
-      records.add(ByteSlice.of(reader.nextItem().record()));
+  private static List<byte[]> recordsOf(Page page, long most) {
+    List<byte[]> records = new ArrayList<>();
+    for (Page.Reader reader = new Page.Reader(page); reader.hasNext() && records.size() < most; ) {
+      records.add(reader.nextItem().record());
     }
     return records;
+  }
+
+  private void readLive(Operation.ReadLane read, Consumer<Result> then) {
+    ask(id -> new PeerMessage.ReadToCompare(Ids.logOf(read.lane()), id, read), then);
+  }
+
+  private void commit(Command command, LongConsumer then) {
+    ask(
+        id -> new PeerMessage.CopyIn(name.log(), id, command),
+        result -> then.accept(((Result.Messages) result).page().from()));
   }
 
   /** Nothing in the folder may stop the node, which an operator may be moving it away from. */
@@ -248,7 +365,7 @@ final class HistoryCopier {
   }
 
   private void repeat(long id, PeerMessage.ToLeader question) {
-    if (call == id) {
+    if (call == id && state == State.COPYING) {
       node.peers().sendToLeader(question);
       node.loop().schedule(RETRY_NANOS, () -> repeat(id, question));
     }

@@ -55,6 +55,8 @@ public final class MetadataCache {
   final SplitNews splits;
   final Founding founding;
   final OldCopyCheck oldCopies;
+  final FormerVoterWatch formerVoters;
+  final RetirementCheck retirement;
   private Replicas replicas;
   private LogLoads loads = LogLoads.UNKNOWN;
   private int controller = Ids.NO_NODE;
@@ -82,6 +84,8 @@ public final class MetadataCache {
     this.splits = new SplitNews(node);
     this.founding = new Founding(node);
     this.oldCopies = new OldCopyCheck(node);
+    this.formerVoters = new FormerVoterWatch(node, folder);
+    this.retirement = new RetirementCheck(node);
     this.startedAt = node.nanos();
   }
 
@@ -114,6 +118,9 @@ public final class MetadataCache {
     saved.requireOwner(node.id());
     fence.keepClusterId(saved.image().view().clusterId());
     metadata.restore(saved.image(), saved.terms(), saved.arbitrations(), saved.lastChanges());
+    if (metadata.version() > 0) {
+      retirement.onRestarted();
+    }
     incarnation = saved.incarnation();
     fence.setFormerIncarnation(saved.formerIncarnation());
     replicas.folders().load(saved.setAside());
@@ -127,7 +134,8 @@ public final class MetadataCache {
 
   /** Whether the {@link CatalogGate} does. If this copy is behind, it asks the sender for news. */
   boolean admits(int from, PeerMessage.OfLog message) {
-    if (!oldCopies.admits(from, message)
+    if (!retirement.admits()
+        || !oldCopies.admits(from, message)
         || (message.fromGeneration() > metadata.version() && awaitsOwnReplica())) {
       return false;
     } else if (gate.admits(from, message)) {
@@ -183,6 +191,7 @@ public final class MetadataCache {
       beat();
     }
     founding.tick(replicas);
+    formerVoters.tick(isAnswered() && controller() == node.id());
     saveIfDue(now);
   }
 
@@ -440,6 +449,7 @@ public final class MetadataCache {
     }
     if (metadata.version() != before) {
       fence.keepClusterId(metadata.clusterId());
+      retirement.onMetadataChanged();
       onAdmissions(before);
       if (update.image().isPresent()) {
         replicas.onMetadataChanged();

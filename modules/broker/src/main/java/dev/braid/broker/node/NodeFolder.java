@@ -1,15 +1,25 @@
 package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.FormerVoters;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** The files that are a node's own, and no replica's: its metadata, and its cluster's ID. */
+/**
+ * The files that are a node's own, and no replica's: its metadata, its cluster's ID, and the {@link
+ * FormerVoters}.
+ */
 final class NodeFolder {
-  private record OnDisk(Optional<MetadataFile.Found<SavedMetadata>> found, long declaredId) {}
+  private static final String FORMER_VOTERS_FILE = "former-voters";
+
+  private record OnDisk(
+      Optional<MetadataFile.Found<SavedMetadata>> found,
+      long declaredId,
+      FormerVoters formerVoters) {}
 
   private final NodeContext node;
   private final Folder folder;
@@ -20,6 +30,8 @@ final class NodeFolder {
   /** That of the saved metadata, which is how a node remembers its cluster's; or 0. */
   private int savedFormat;
 
+  private FormerVoters formerVoters = FormerVoters.NONE;
+
   NodeFolder(NodeContext node) {
     this.node = node;
     this.folder = node.disk().open(SavedMetadata.FOLDER);
@@ -27,14 +39,26 @@ final class NodeFolder {
 
   void read(Consumer<Optional<SavedMetadata>> done) {
     folder.read(
-        files -> new OnDisk(SavedMetadata.find(files), ClusterIdFile.read(files)),
+        files ->
+            new OnDisk(
+                SavedMetadata.find(files), ClusterIdFile.read(files), readFormerVoters(files)),
         onDisk -> {
           declaredId = onDisk.declaredId;
+          formerVoters = onDisk.formerVoters;
           node.peers().fence().keepClusterId(declaredId);
           savedFormat = onDisk.found.map(MetadataFile.Found::format).orElse(0);
           node.format().raiseTo(savedFormat);
           done.accept(onDisk.found.map(MetadataFile.Found::value));
         });
+  }
+
+  private static FormerVoters readFormerVoters(Files files) {
+    return SmallFile.read(files, FORMER_VOTERS_FILE, it -> SmallFile.decode(FormerVoters.CODEC, it))
+        .orElse(FormerVoters.NONE);
+  }
+
+  FormerVoters formerVoters() {
+    return formerVoters;
   }
 
   void discardDraft() {
@@ -44,6 +68,13 @@ final class NodeFolder {
   /** If not, it must be saved again, so that a release without that format stops on this folder. */
   boolean isInClusterFormat() {
     return savedFormat == node.format().get();
+  }
+
+  void save(FormerVoters latest) {
+    formerVoters = latest;
+    SmallFile.discardDraft(folder, FORMER_VOTERS_FILE);
+    SmallFile.replace(folder, FORMER_VOTERS_FILE, SmallFile.encode(FormerVoters.CODEC, latest));
+    folder.sync(() -> {});
   }
 
   void save(SavedMetadata saved, Runnable done) {

@@ -31,7 +31,7 @@ final class Offers {
 
   /** A history whose own controller answers must not give way to a mere copy of the cluster. */
   void offerTo(int leader, Fork fork) {
-    if (!hasController.getAsBoolean() || fork.isAccident()) {
+    if ((!hasController.getAsBoolean() || fork.isAccident()) && !fork.isControllerRetired()) {
       var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, Ids.NO_NODE);
       var offer = new PeerMessage.Offer(node.id(), fence.incarnation(), whole);
       if (metadata.node(leader).isPresent()) {

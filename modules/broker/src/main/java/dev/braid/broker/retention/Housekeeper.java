@@ -49,8 +49,8 @@ public final class Housekeeper {
     repair.onUnlisted(child);
   }
 
-  public void copyIn(Command.Copy copy, Consumer<Result> done) {
-    repair.copyIn(copy, done);
+  public void copyIn(Command command, Consumer<Result> done) {
+    repair.copyIn(command, done);
   }
 
   public Expiry expiry() {

@@ -81,19 +81,18 @@ final class LineageRepair {
   }
 
   /** With no room it gives no answer, and is asked again. */
-  void copyIn(Command.Copy copy, Consumer<Result> done) {
-    if (context.replica().availableBytes()
-        > copy.records().stream().mapToLong(ByteSlice::length).sum()) {
+  void copyIn(Command command, Consumer<Result> done) {
+    if (!(command instanceof Command.Copy copy)
+        || context.replica().availableBytes()
+            > copy.records().stream().mapToLong(ByteSlice::length).sum()) {
       context
           .proposals()
           .hurry(
-              copy,
+              command,
               next -> {
                 copyingUntil = context.nanos() + COPYING_NANOS;
                 checkedChanges = -1;
-                done.accept(
-                    new Result.Messages(
-                        new Page(copy.source().lane().id(), next, next, new byte[0])));
+                done.accept(new Result.Messages(new Page(0, next, next, new byte[0])));
               });
     }
   }

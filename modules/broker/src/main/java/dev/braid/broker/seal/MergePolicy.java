@@ -2,7 +2,7 @@ package dev.braid.broker.seal;
 
 import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.broker.cluster.PeerMessage.QuietLane;
+import dev.braid.broker.cluster.QuietLane;
 import dev.braid.broker.group.DeliveryManager;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;

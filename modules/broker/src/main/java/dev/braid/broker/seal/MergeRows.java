@@ -1,6 +1,6 @@
 package dev.braid.broker.seal;
 
-import dev.braid.broker.cluster.PeerMessage.QuietLane;
+import dev.braid.broker.cluster.QuietLane;
 import dev.braid.broker.lane.Parking;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.LaneInfo;

@@ -81,6 +81,11 @@ public interface Connection {
       connection.close();
     }
 
+    /** Whether a dial that keeps failing is worth a warning. */
+    default boolean expectsAnAnswer() {
+      return true;
+    }
+
     /** Called once, last. */
     void onClosed(Connection connection);
   }

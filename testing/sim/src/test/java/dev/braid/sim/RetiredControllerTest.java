@@ -1,0 +1,154 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.Tuning;
+import dev.braid.broker.WrongFolderException;
+import dev.braid.client.ProducerOptions;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The controller has left all three founders, which are then started on disks from before. */
+class RetiredControllerTest {
+  private final SimCluster cluster = SimCluster.launch(World.scripted(), 3, 1, Tuning.DEFAULT);
+  private final World world = cluster.world();
+  private final List<SimNode> founders = List.copyOf(cluster.nodes());
+  private final List<Throwable> panics = new ArrayList<>();
+  private Rollback rollback;
+
+  @BeforeEach
+  void takeSnapshots() {
+    cluster.awaitWhole();
+    cluster.admin().createTopic("orders", 3, TopicSettings.DEFAULT.withSplitting(false));
+    rollback = new Rollback(cluster);
+    founders.forEach(it -> it.machine().onPanic(panics::add));
+  }
+
+  /** A stopped node stays listed for 30 s. */
+  @ParameterizedTest(name = "{0} s after their stop")
+  @ValueSource(ints = {0, 5, 40})
+  void theyAcknowledgeNothing(int seconds) {
+    retire(founders);
+    world.runFor(seconds * SECOND);
+
+    rollback.goBack();
+
+    assertThatOnlyTheOthersServe();
+  }
+
+  @Test
+  void norOnceTheirSuccessorsHaveGoneTooAndThePowerHasFailed() {
+    List<SimNode> second = retire(founders);
+    cluster.updateSeeds();
+    List<SimNode> third = retire(second);
+    third.forEach(it -> it.machine().losePower());
+    third.forEach(SimNode::start);
+    world.runFor(40 * SECOND);
+
+    rollback.goBack();
+
+    assertThatOnlyTheOthersServe();
+  }
+
+  @Test
+  void norIfOtherMachinesHaveTheirIds() {
+    cluster.addNode();
+    cluster.updateSeeds();
+    for (SimNode founder : founders.reversed()) {
+      founder.machine().kill();
+      cluster.replace(founder);
+      cluster.awaitWhole();
+      world.runFor(3 * SECOND);
+    }
+    rollback.send("orders", rollback.ledLogs());
+    cluster.nodes().getLast().machine().kill();
+
+    rollback.goBack();
+
+    assertThatOnlyTheOthersServe();
+  }
+
+  @Test
+  void oneThatWasOnlyDownRejoinsAndSoDoTheOthersOnceEmptied() {
+    retire(founders);
+    world.runFor(40 * SECOND);
+    cluster.updateSeeds();
+    founders.subList(0, 2).forEach(it -> it.machine().disk().wipe());
+
+    founders.getLast().start();
+    cluster.await("it is ready", founders.getLast()::isReady);
+    founders.subList(0, 2).forEach(SimNode::start);
+
+    rollback.assertThatAllIsDelivered("orders");
+    assertThat(panics).isEmpty();
+  }
+
+  /** The later nodes dial them as seeds too, and must not give way to them. */
+  @Test
+  void aSecondClusterThatNobodyCouldReachStopsOnceItIsFound() {
+    List<SimNode> later = retire(founders);
+    world.runFor(40 * SECOND);
+    later.forEach(it -> it.machine().losePower());
+    rollback.goBack();
+    world.runFor(8 * SECOND);
+
+    later.forEach(SimNode::start);
+    world.runFor(5 * SECOND);
+
+    assertThat(panics).hasSize(3).hasOnlyElementsOfType(WrongFolderException.class);
+    founders.forEach(SimNode::start);
+    assertThatOnlyTheOthersServe();
+  }
+
+  @Test
+  void aDeclaredRestoreOnTheirMachinesIsLeftAlone() {
+    retire(founders);
+    rollback.goBack();
+    founders.forEach(it -> it.machine().kill());
+    Restore.declare(cluster, founders);
+
+    founders.forEach(SimNode::start);
+    world.runFor(15 * SECOND);
+
+    assertThat(cluster.nodes()).allMatch(SimNode::isReady);
+  }
+
+  private List<SimNode> retire(List<SimNode> nodes) {
+    List<SimNode> added = Stream.generate(cluster::addNode).limit(3).toList();
+    for (SimNode node : nodes.reversed()) {
+      world.runFor(3 * SECOND);
+      cluster.admin().call(new Operation.DrainNode(node.id(), true), Result.Done.class);
+      world.runFor(8 * SECOND);
+    }
+    rollback.send("orders", rollback.ledLogs());
+    nodes.forEach(it -> it.machine().kill());
+    return added;
+  }
+
+  /** Until its end, no seed names a running node of the later cluster. */
+  private void assertThatOnlyTheOthersServe() {
+    Sent stray = cluster.startProducer("orders", ProducerOptions.DEFAULT).send("stray", "");
+    world.runFor(15 * SECOND);
+    assertThat(stray.isSaved()).isFalse();
+    assertThat(founders).noneMatch(SimNode::isReady);
+    assertThat(panics).allMatch(WrongFolderException.class::isInstance);
+
+    cluster.updateSeeds();
+    rollback.send("orders", Stream.of("later"));
+    founders.forEach(it -> it.machine().kill());
+    rollback.assertThatAllIsStored();
+  }
+}
