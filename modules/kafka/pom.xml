@@ -7,7 +7,7 @@
   <dependencies>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-gateway</artifactId><version>${project.version}</version></dependency>
     <!-- Its protocol classes are internal, and move between releases. The two codecs are at the versions that it names. -->
-    <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka-clients</artifactId><version>4.4.0</version></dependency>
+    <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka-clients</artifactId></dependency>
     <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId><version>1.6.0-3</version></dependency>
     <dependency><groupId>org.xerial.snappy</groupId><artifactId>snappy-java</artifactId><version>1.1.10.13</version></dependency>
   </dependencies>

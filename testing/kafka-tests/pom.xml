@@ -9,6 +9,7 @@
     <dependency><groupId>dev.braid</groupId><artifactId>braid-cli</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-kafka</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-known-bugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>dev.braid</groupId><artifactId>braid-bench-kafka</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 
   <build>

@@ -26,9 +26,10 @@ class DependenciesTest {
           view,      protocol client history
           console,   protocol net client history view
           gateway,   protocol net client
+          bridge,    protocol net client
           server,    protocol net log broker client console gateway sim.world
           migration, protocol log broker
-          cli,       protocol client history archive view gateway server migration
+          cli,       protocol client history archive view gateway bridge server migration
           sim.world, protocol
           sim,       protocol log broker client
           bench,     protocol log client server

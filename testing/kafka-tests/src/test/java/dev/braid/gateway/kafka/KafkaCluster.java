@@ -49,7 +49,7 @@ final class KafkaCluster implements BeforeAllCallback, AfterAllCallback {
 
   private final int nodes;
   private final boolean secure;
-  private Braid braid;
+  Braid braid;
   private int topics;
 
   LocalCluster processes;

@@ -1,6 +1,7 @@
 package dev.braid.gateway.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import java.io.IOException;
 import java.io.Writer;
@@ -8,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** A running client, which reads lines of KEY:VALUE. */
+/** A running program. A client reads lines of KEY:VALUE. */
 final class Program implements AutoCloseable {
   private final Process process;
   private final Writer input;
@@ -56,8 +57,18 @@ final class Program implements AutoCloseable {
     return Files.readString(output);
   }
 
+  String outputSoFar() {
+    return contentOf(output.toFile());
+  }
+
+  void signal(String name) {
+    assertThat(succeeds("sh", "-c", "kill -s $0 $1", name, Long.toString(process.pid())))
+        .as(this::outputSoFar)
+        .isTrue();
+  }
+
   @Override
   public void close() {
-    process.destroyForcibly();
+    process.destroyForcibly().onExit().join();
   }
 }

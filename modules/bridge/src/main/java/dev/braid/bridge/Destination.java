@@ -1,0 +1,57 @@
+package dev.braid.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Message;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * Where each message goes in Kafka, and the group that sends it there.
+ *
+ * <p>The group's name holds what its members must agree on: the topic's ID, so that they never
+ * divide the messages between two topics; and a count of partitions, so that no sub-key moves when
+ * more are added.
+ */
+record Destination(String topic, int partitions, String group) {
+  /** Of the topic's name, in the group's. */
+  private static final int NAME_CHARACTERS = 100;
+
+  /** Continues one of these groups, if any copies to that topic. */
+  static Destination of(KafkaTopic topic, List<String> groups) {
+    String name = topic.name().substring(0, Math.min(NAME_CHARACTERS, topic.name().length()));
+    String prefix = "bridge." + name + "." + topic.id() + ".";
+    int partitions =
+        groups.stream()
+            .filter(group -> group.startsWith(prefix))
+            .map(group -> group.substring(prefix.length()))
+            .filter(count -> count.matches("[1-9][0-9]{0,8}"))
+            .mapToInt(Integer::parseInt)
+            .min()
+            .orElse(topic.partitions());
+    return new Destination(topic.name(), partitions, prefix + partitions);
+  }
+
+  ProducerRecord<byte[], byte[]> recordOf(Delivery delivery) {
+    Message message = delivery.message();
+    byte[] key = keyOf(message).getBytes(UTF_8);
+    int partition = Utils.toPositive(Utils.murmur2(key)) % partitions;
+    var record = new ProducerRecord<>(topic, partition, delivery.timeMillis(), key, message.value());
+    Headers headers = record.headers();
+    message.headers().forEach(headers::add);
+    headers.add("braid-key", message.key().getBytes(UTF_8));
+    headers.add("braid-sub-key", message.subKey().getBytes(UTF_8));
+    headers.add("braid-log-time", Long.toString(delivery.logTimeMillis()).getBytes(UTF_8));
+    headers.add("braid-id", delivery.id().toString().getBytes(UTF_8));
+    return record;
+  }
+
+  /** No two sub-keys share one. With the key alone, a sale would fill one partition. */
+  private static String keyOf(Message message) {
+    String key = message.key().replace("%", "%25").replace("/", "%2F");
+    return message.subKey().isEmpty() ? key : key + "/" + message.subKey();
+  }
+}

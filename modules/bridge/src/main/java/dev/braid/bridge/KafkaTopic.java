@@ -1,0 +1,62 @@
+package dev.braid.bridge;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/**
+ * The topic that a bridge writes.
+ *
+ * @param id Kafka's, which differs between clusters, and after the topic is made again
+ */
+record KafkaTopic(String name, String id, int partitions) {
+  /** Throws {@link IllegalStateException} if it cannot be found, or would not keep every record. */
+  static KafkaTopic find(KafkaSettings settings, String name, Duration timeout)
+      throws InterruptedException {
+    String kafka = "Kafka at " + settings.servers();
+    try {
+      Admin admin = Admin.create(settings.values());
+      try {
+        return describe(admin, name, timeout.toMillis());
+      } finally {
+        admin.close(Duration.ZERO);
+      }
+    } catch (TimeoutException e) {
+      throw new IllegalStateException(
+          kafka + " did not answer: check that address, and security.protocol", e);
+    } catch (ExecutionException | KafkaException e) {
+      throw new IllegalStateException(
+          e.getCause() instanceof UnknownTopicOrPartitionException
+              ? kafka + " has no topic " + name + ": create it first"
+              : kafka + ": " + reasons(e.getCause() == null ? e : e.getCause()),
+          e);
+    }
+  }
+
+  private static KafkaTopic describe(Admin admin, String name, long millis)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    var descriptions = admin.describeTopics(List.of(name)).allTopicNames();
+    TopicDescription topic = descriptions.get(millis, TimeUnit.MILLISECONDS).get(name);
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    var configs = admin.describeConfigs(List.of(resource)).all().get(millis, TimeUnit.MILLISECONDS);
+    String cleanup = configs.get(resource).get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
+    if (cleanup.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      throw new IllegalStateException(
+          "Kafka's topic " + name + " is compacted, so it would keep one message of each sub-key");
+    }
+    return new KafkaTopic(name, topic.topicId().toString(), topic.partitions().size());
+  }
+
+  private static String reasons(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure.getMessage() + (cause == null ? "" : ": " + reasons(cause));
+  }
+}
