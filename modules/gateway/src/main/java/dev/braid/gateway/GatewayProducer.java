@@ -91,6 +91,11 @@ public final class GatewayProducer {
     guard.failOnError(() -> core.send(send));
   }
 
+  /** See {@link NamedProducerCore#quotaRefusals}. */
+  public long quotaRefusals() {
+    return core.quotaRefusals();
+  }
+
   /** Fails whatever is unanswered, and every later send. */
   public void stop(String reason) {
     core.stop(reason);

@@ -3,6 +3,7 @@ package dev.braid.gateway.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.braid.gateway.kafka.KafkaConnection.Response;
+import dev.braid.protocol.port.Clock;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -49,6 +50,8 @@ final class KafkaSession {
   private final TopicLookup topics;
   private final Map<String, TopicWriter> writers = new HashMap<>();
 
+  private final EarlyAnswers earlyAnswers = new EarlyAnswers();
+
   /** What is left of the present Produce request. Each batch waits for room to be decoded. */
   private final Queue<Runnable> batches = new ArrayDeque<>();
 
@@ -57,6 +60,7 @@ final class KafkaSession {
 
   private String software = "one with no name";
   private boolean sendsWithoutAcks;
+  private boolean isHangingUp;
 
   KafkaSession(KafkaConnection connection, PortThread thread) {
     this.connection = connection;
@@ -79,6 +83,11 @@ final class KafkaSession {
 
   boolean sendsWithoutAcks() {
     return sendsWithoutAcks;
+  }
+
+  /** If so, no more responses may be written. */
+  boolean isHangingUp() {
+    return isHangingUp;
   }
 
   boolean isLookingUpTopics() {
@@ -151,7 +160,8 @@ final class KafkaSession {
     ProduceAnswer results =
         new ProduceAnswer(
             acks ? answer : _ -> response.complete(ByteBuffer.allocate(0)),
-            rejection -> connection.report(rejection.error.name(), rejection.getMessage()));
+            this::onRejected);
+    long timeoutNanos = acks ? request.timeoutMs() * Clock.MILLISECOND : Long.MAX_VALUE;
     for (TopicProduceData topic : request.topicData()) {
       for (PartitionProduceData partition : topic.partitionData()) {
         response.hold(RESULT_BYTES + topic.name().length());
@@ -161,7 +171,7 @@ final class KafkaSession {
               BatchDecoder decoder = new BatchDecoder(thread.decompressor);
               try {
                 writerOf(request, topic.name(), partition.index())
-                    .write(batchOf(partition, isWhole), decoder, result);
+                    .write(batchOf(partition, isWhole), decoder, timeoutNanos, result);
               } catch (Rejection rejection) {
                 connection.penalise(decoder.costBytes());
                 result.onRejected(rejection);
@@ -170,6 +180,14 @@ final class KafkaSession {
       }
     }
     results.endOfRequest();
+  }
+
+  private void onRejected(Rejection rejection) {
+    connection.report(rejection.error.name(), rejection.getMessage());
+    if (!earlyAnswers.allowsRejection()) {
+      isHangingUp = true;
+      thread.host.loop().execute(() -> connection.refuse("it must first retry an earlier batch"));
+    }
   }
 
   private KafkaBatch batchOf(PartitionProduceData partition, boolean isWhole) throws Rejection {
@@ -208,7 +226,7 @@ final class KafkaSession {
             Errors.POLICY_VIOLATION, "a connection may write to " + MAX_TOPICS + " topics");
       }
       connection.charge(WRITER_BYTES);
-      writer = new TopicWriter(connection, thread, topic);
+      writer = new TopicWriter(connection, thread, topic, earlyAnswers);
       thread.producers.clients().incrementAndGet();
       writers.put(topic, writer);
     }

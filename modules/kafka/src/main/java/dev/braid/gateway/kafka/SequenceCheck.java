@@ -35,6 +35,9 @@ final class SequenceCheck {
 
   private int due;
 
+  /** Since the last new batch was taken. */
+  private boolean hasRejected;
+
   /** The lowest batch that was sent back to be retried. Its producer is null if there is none. */
   private ProducerEpoch askedOf;
 
@@ -45,11 +48,15 @@ final class SequenceCheck {
    * Whether it is a repeat of a batch that was taken. If not, it is the next.
    *
    * <p>As in Kafka, the batches behind a rejected one are refused too. The client renumbers them,
-   * and would otherwise have them stored twice.
+   * and would otherwise have them stored twice. Any other gap is of batches whose delivery has
+   * timed out. The one behind it may be stored already, and so must keep its sequence.
    */
   boolean isRepeat(KafkaBatch batch) throws Rejection {
     if (!batch.producer().equals(producer)) {
       begin(batch);
+    } else if (batch.sequence() > due && !hasRejected) {
+      requireRetry(batch);
+      due = batch.sequence();
     }
     if (batch.sequence() > due) {
       throw outOfOrder(batch, due);
@@ -97,10 +104,16 @@ final class SequenceCheck {
     throw new Rejection(RETRY_IN_ORDER, "this connection is new: retry from the oldest batch");
   }
 
+  void onRejected(Rejection rejection) {
+    hasRejected |= rejection.error != RETRY_IN_ORDER;
+  }
+
   /** The batch is sound, and will be acknowledged once it is stored. */
   void take(KafkaBatch batch) {
     if (batch.sequence() == due) {
       due += batch.count();
+      hasRejected = false;
+      askedOf = null;
       recent.add(new Taken(batch));
     }
     if (recent.size() > REMEMBERED_BATCHES) {

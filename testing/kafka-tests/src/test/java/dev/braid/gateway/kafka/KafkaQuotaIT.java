@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import dev.braid.protocol.Limits;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Tag;
@@ -16,40 +20,89 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class KafkaQuotaIT {
   @RegisterExtension static final KafkaCluster CLUSTER = new KafkaCluster(1, true);
 
+  private static final List<String> VALUES = IntStream.range(0, 200).mapToObj("%0950d"::formatted).toList();
+
   /** The control. */
   @Test
   void smallBatchesAreStored() {
     assertStoredOnceAndInOrder("small", 4_000);
   }
 
-  @KnownBug("kafka-batch-over-quota")
   @Test
   void soIsOneThatTakesLongerThanARequestMay() {
     assertStoredOnceAndInOrder("large", 1_000_000);
   }
 
-  private static void assertStoredOnceAndInOrder(String principal, int batchBytes) {
+  @ParameterizedTest
+  @CsvSource({"JAVA, true", "JAVA, false", "PYTHON, true", "PYTHON, false"})
+  void soAreSeveralInFlight(StockClient.Kind kind, boolean idempotent) throws Exception {
+    StockClient client = kind == StockClient.Kind.JAVA ? StockClient.JAVA : StockClient.PYTHON;
+    String token = limit(kind + "-" + idempotent);
+    Map<String, Object> settings = CLUSTER.javaSettings(token);
+    if (client == StockClient.PYTHON) {
+      settings.keySet().retainAll(Set.of("bootstrap.servers", "security.protocol", "sasl.mechanism"));
+      settings.putAll(Map.of("sasl.username", "any", "sasl.password", token));
+      settings.put("ssl.ca.location", CLUSTER.authorityFile());
+      settings.put("topic.request.timeout.ms", 3_000);
+    }
+    settings.putAll(Map.of("batch.size", 80_000, "linger.ms", 5_000, "request.timeout.ms", 3_000));
+    settings.put("enable.idempotence", idempotent);
+    String topic = CLUSTER.newTopic(1);
+    try (Program producer = client.start(CLUSTER, topic, settings)) {
+      for (String value : VALUES) {
+        producer.send("merchant", value);
+      }
+      producer.finish();
+    }
+    List<String> stored = CLUSTER.storedValues(topic);
+    assertThat(idempotent ? stored : stored.stream().distinct().sorted().toList()).isEqualTo(VALUES);
+  }
+
+  /** Told of the rejection while it owes a retry, the client would renumber the first batch. */
+  @Test
+  void soIsOneWithARejectedBatchBehindIt() throws Exception {
+    Map<String, Object> settings = CLUSTER.javaSettings(limit("rejected"));
+    settings.putAll(Map.of("batch.size", 250_000, "linger.ms", 5_000, "request.timeout.ms", 3_000));
+    settings.put("max.request.size", 2 << 20);
+    String topic = CLUSTER.newTopic(1);
+    try (Program producer = StockClient.JAVA.start(CLUSTER, topic, settings)) {
+      for (String value : VALUES) {
+        producer.send("merchant", value);
+      }
+      producer.send("merchant", "x".repeat(Limits.MESSAGE_BYTES));
+      assertThat(producer.awaitOutput()).containsOnlyOnce("Delivery failed");
+    }
+    assertThat(CLUSTER.storedValues(topic).size()).isEqualTo(VALUES.size());
+    assertThat(CLUSTER.storedValues(topic)).isEqualTo(VALUES);
+  }
+
+  /** Returns its token. */
+  private static String limit(String principal) {
     CLUSTER.authority().addRule("quota " + principal + " bytes-per-second 20KiB");
     CLUSTER.authority().addRule("allow " + principal + " produce open*");
     String token = CLUSTER.token(principal);
     KafkaCluster.await(
         "the new rules", () -> RawClient.accepts(CLUSTER.port(1), CLUSTER.authorityFile(), token));
+    return token;
+  }
+
+  private static void assertStoredOnceAndInOrder(String principal, int batchBytes) {
+    String token = limit(principal);
     String topic = CLUSTER.newTopic(1);
     Map<String, Object> settings = CLUSTER.javaSettings(token);
     settings.put("batch.size", batchBytes);
     settings.put("linger.ms", 5_000);
     settings.put("request.timeout.ms", 3_000);
     settings.put("delivery.timeout.ms", 60_000);
-    List<String> values = IntStream.range(0, 200).mapToObj("%0950d"::formatted).toList();
 
     try (var producer = KafkaCluster.producer(settings)) {
-      for (String value : values) {
+      for (String value : VALUES) {
         var _ = producer.send(new ProducerRecord<>(topic, "merchant", value));
       }
     }
 
     List<String> stored = CLUSTER.storedValues(topic);
-    assertThat(stored.size()).as("messages stored").isEqualTo(values.size());
-    assertThat(stored).isEqualTo(values);
+    assertThat(stored.size()).as("messages stored").isEqualTo(VALUES.size());
+    assertThat(stored).isEqualTo(VALUES);
   }
 }

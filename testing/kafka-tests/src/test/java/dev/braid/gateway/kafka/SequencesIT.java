@@ -94,6 +94,19 @@ class SequencesIT {
     assertThat(cluster.storedValues(topic)).containsExactly("a", "b", "c", "d", "e", "f");
   }
 
+  /** The Java client would answer OUT_OF_ORDER_SEQUENCE_NUMBER by renumbering "c". */
+  @Test
+  void aStoredBatchKeepsItsSequenceWhenTheDeliveryOfAnEarlierOneTimesOut() throws IOException {
+    try (RawClient unheard = connect(1);
+        RawClient retries = connect(2)) {
+      unheard.produce(topic, one(0, 0, "a"), one(0, 1, "given up"), one(0, 2, "c"));
+      assertThat(retries.produce(topic, one(0, 0, "a"), one(0, 2, "c"), one(0, 3, "d")))
+          .containsExactly(NONE, REQUEST_TIMED_OUT, REQUEST_TIMED_OUT);
+      assertThat(retries.produce(topic, one(0, 2, "c"), one(0, 3, "d"))).containsOnly(NONE);
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("a", "given up", "c", "d");
+  }
+
   @Test
   void aProducerThatReturnsAfterAnotherWasRejectedIsJudgedByItsLanes() throws IOException {
     MemoryRecords tooLarge = batch(2, 0, List.of("x".repeat(600_000)));

@@ -34,6 +34,7 @@ public final class NamedProducerCore {
 
   private long lastNumber = Numbering.NONE;
   private String stoppedBecause;
+  private long quotaRefusals;
 
   /**
    * @param core a new one, which the caller starts, and gives no sends
@@ -61,6 +62,11 @@ public final class NamedProducerCore {
       unanswered.add(send);
       core.send(send);
     }
+  }
+
+  /** How often a node has told it to wait for its principal's quota. */
+  public long quotaRefusals() {
+    return quotaRefusals;
   }
 
   /** Fails whatever is unanswered, and every later send. */
@@ -96,6 +102,7 @@ public final class NamedProducerCore {
   /** Deals with a reply that only a named producer gets, and says whether it was one. */
   boolean takes(Reply reply) {
     if (reply instanceof Reply.Refused refused) {
+      quotaRefusals += refused.refusal() instanceof Refusal.OverQuota ? 1 : 0;
       Outbox outbox = core.outboxes.get(refused.lane());
       Send send = outbox == null ? null : outbox.find(refused.sequence());
       if (send != null && refused.refusal() instanceof Refusal.WrongRange wrong) {
