@@ -8,6 +8,9 @@
   <dependencies>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-net</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-known-bugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <!-- An application that wants telemetry brings these. -->
+    <dependency><groupId>io.micrometer</groupId><artifactId>micrometer-core</artifactId><optional>true</optional></dependency>
+    <dependency><groupId>io.opentelemetry</groupId><artifactId>opentelemetry-api</artifactId><version>${opentelemetry.version}</version><optional>true</optional></dependency>
   </dependencies>
 
   <profiles>

@@ -3,6 +3,7 @@ package dev.braid.client;
 import dev.braid.client.core.worker.HandlerCall;
 import dev.braid.protocol.model.Delivery;
 import java.util.List;
+import java.util.function.Function;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 
@@ -40,6 +41,10 @@ record Invoker(boolean blocks, AsyncHandler<HandlerCall> adapter) {
 
   private static CompletionStage<?> present(CompletionStage<?> stage) {
     return Objects.requireNonNull(stage, "an asynchronous handler returned null");
+  }
+
+  Invoker observed(Function<List<Delivery>, Observation> calls) {
+    return new Invoker(blocks, call -> calls.apply(call.deliveries()).watch(() -> invoke(call)));
   }
 
   /** Returns null if the call is already done. */
