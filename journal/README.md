@@ -54,6 +54,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Starts by age](starts-by-age.md): why a seek may land early and never late, and whose clocks count
 - [The gateway](gateway.md): a gRPC stream is an ordinary client inside a node
 - [The Kafka port](kafka-port.md): exact versions, and a connection that begins with a retry
+- [The bridge into Kafka](bridge.md): one message of a sub-key at a time, and no fencing
+- [Client telemetry](telemetry.md): optional libraries, and no wrappers
 - [Security](security.md), [certificates that are renewed under a running node](certificates.md), [quotas for each principal](quotas.md), [what an operator deploys](deployment.md), and [the console](console.md)
 - [Defaults of the command line](command-line-defaults.md): comments in settings, answers instead of pipes, and guarded deletes
 - [The house](house.md): which classes were parted or renamed, and which were left

@@ -1,6 +1,6 @@
 # kafka-batch-over-quota
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review
 
@@ -18,15 +18,34 @@ Nothing that was acknowledged was lost, and nothing was stored twice or out of o
 
 ## Cause
 
-The port answers a batch once all of its records are stored. At its timeout the client hangs up and sends the whole batch again. The records that are stored already are sent to their lanes again, and spend the quota again, so each attempt gets about as far as the last.
+The port answered a batch only once all of its records were stored. At its timeout the client hung up and sent the whole batch again. The records that were stored already spent the quota again, so each attempt got about as far as the last.
 Many producers that share a quota each have only a part of it, and a backlog makes their batches as large as they may be.
 
 By reading, a named producer does the same if its application replays from its first row after each deadline.
 
-## Why it is open
+## Fix
 
-No fix was built. The port could have a whole batch overdraw the quota, as one frame may. Or a duplicate could cost no quota; but then nothing would bound a client's replays.
+| option | result |
+| --- | --- |
+| A whole batch overdraws the quota | Not built. Its records go to many nodes, and each judges its own frames |
+| A duplicate costs no quota | Not built. Nothing would bound a client's replays |
+| A node remembers which records of a batch are stored | Not built. A client that has timed out usually retries at another node |
+| **Answer `REQUEST_TIMED_OUT` before the client hangs up, go on writing, and let the retry join** | Chosen: see `EarlyAnswers` |
+
+The port does that at half of the timeout that the request states, and only if a node has refused the write for a quota since the request came. So a client still leaves a node that is slow for another reason.
+An early answer leaves a batch that is partly stored with a client that a rejection would make renumber it. So a connection on which such a retry is owed is closed instead of rejecting anything.
+
+With ten seconds' worth of quota in one batch, 96 records of 200 were stored in a minute before the fix, and all 200 after it.
+With three batches in flight, Java 4.4.0 and Debian's Python client each stored exactly 200, with idempotence and without.
+
+## What is left
+
+By reading, these still start again at each retry:
+
+- A batch of over a minute's worth of the quota, since the port's own deadline closes the connection.
+- A batch that takes over 6 MiB unpacked, since its connection reads nothing more until it is stored.
+- A batch with a rejected one behind it, from a client that resends both at once, as librdkafka does. Java's passes.
 
 ## Test
 
-`KafkaQuotaIT.soIsOneThatTakesLongerThanARequestMay`, marked, with `-Dbraid.slow=true`.
+`KafkaQuotaIT`, with `-Dbraid.slow=true`. `soIsOneThatTakesLongerThanARequestMay` fails without the fix.

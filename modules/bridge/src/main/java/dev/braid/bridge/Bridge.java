@@ -32,7 +32,11 @@ public final class Bridge implements AutoCloseable {
    * @param timeout for each question to Kafka about its topic
    */
   public record Options(
-      String topic, GroupSettings start, KafkaSettings kafka, String kafkaTopic, Duration timeout) {}
+      String topic,
+      GroupSettings start,
+      KafkaSettings kafka,
+      String kafkaTopic,
+      Duration timeout) {}
 
   private final Destination destination;
   private final KafkaProducer<byte[], byte[]> producer;

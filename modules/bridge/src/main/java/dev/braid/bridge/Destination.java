@@ -39,7 +39,8 @@ record Destination(String topic, int partitions, String group) {
     Message message = delivery.message();
     byte[] key = keyOf(message).getBytes(UTF_8);
     int partition = Utils.toPositive(Utils.murmur2(key)) % partitions;
-    var record = new ProducerRecord<>(topic, partition, delivery.timeMillis(), key, message.value());
+    var record =
+        new ProducerRecord<>(topic, partition, delivery.timeMillis(), key, message.value());
     Headers headers = record.headers();
     message.headers().forEach(headers::add);
     headers.add("braid-key", message.key().getBytes(UTF_8));

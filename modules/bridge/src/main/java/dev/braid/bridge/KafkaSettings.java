@@ -46,7 +46,8 @@ public final class KafkaSettings {
     values.put(VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
     ProducerConfig parsed = new ProducerConfig(values);
     if (!parsed.getString(ACKS_CONFIG).equals("-1")) {
-      throw new ConfigException("acks must be all, or Kafka may lose what the bridge has committed");
+      throw new ConfigException(
+          "acks must be all, or Kafka may lose what the bridge has committed");
     } else if (parsed.getString(TRANSACTIONAL_ID_CONFIG) != null) {
       throw new ConfigException("a bridge uses no transactions, so remove transactional.id");
     }
@@ -59,6 +60,8 @@ public final class KafkaSettings {
   }
 
   /**
+   * Reads and checks them.
+   *
    * @param file a Kafka producer's properties
    * @throws IllegalArgumentException if a setting is malformed, or could lose messages
    */

@@ -3,9 +3,9 @@ package dev.braid.client;
 import dev.braid.client.core.worker.HandlerCall;
 import dev.braid.protocol.model.Delivery;
 import java.util.List;
-import java.util.function.Function;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 
 /**
  * Calls any of the kinds of handler.

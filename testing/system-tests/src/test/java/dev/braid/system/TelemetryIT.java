@@ -59,7 +59,9 @@ class TelemetryIT {
   private final OpenTelemetrySdk sdk =
       OpenTelemetrySdk.builder()
           .setTracerProvider(
-              SdkTracerProvider.builder().addSpanProcessor(SimpleSpanProcessor.create(spans)).build())
+              SdkTracerProvider.builder()
+                  .addSpanProcessor(SimpleSpanProcessor.create(spans))
+                  .build())
           .build();
 
   @BeforeEach
@@ -196,11 +198,19 @@ class TelemetryIT {
   }
 
   private long sends(String outcome) {
-    return registry.get("braid.client.sends").tags("topic", "payments", "outcome", outcome).timer().count();
+    return registry
+        .get("braid.client.sends")
+        .tags("topic", "payments", "outcome", outcome)
+        .timer()
+        .count();
   }
 
   private long calls(String outcome) {
-    return registry.get("braid.client.calls").tags("group", "ledger", "outcome", outcome).timer().count();
+    return registry
+        .get("braid.client.calls")
+        .tags("group", "ledger", "outcome", outcome)
+        .timer()
+        .count();
   }
 
   private List<SpanData> spans(String operation) {

@@ -159,8 +159,7 @@ final class KafkaSession {
     sendsWithoutAcks |= !acks;
     ProduceAnswer results =
         new ProduceAnswer(
-            acks ? answer : _ -> response.complete(ByteBuffer.allocate(0)),
-            this::onRejected);
+            acks ? answer : _ -> response.complete(ByteBuffer.allocate(0)), this::onRejected);
     long timeoutNanos = acks ? request.timeoutMs() * Clock.MILLISECOND : Long.MAX_VALUE;
     for (TopicProduceData topic : request.topicData()) {
       for (PartitionProduceData partition : topic.partitionData()) {

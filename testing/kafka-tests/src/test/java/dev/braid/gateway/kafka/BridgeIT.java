@@ -96,7 +96,11 @@ class BridgeIT {
     createInKafka(Map.of());
     Path entered = cluster.folder.resolve(topic + ".frozen");
     Program frozen =
-        startBridge(config("interceptor.classes=" + Freezer.class.getName(), "mark=" + entered, "max.block.ms=90000"));
+        startBridge(
+            config(
+                "interceptor.classes=" + Freezer.class.getName(),
+                "mark=" + entered,
+                "max.block.ms=90000"));
     send("order-0", "authorized");
     await("the freeze", () -> Files.exists(entered));
     send("order-0", "captured");
@@ -126,7 +130,9 @@ class BridgeIT {
     sendToEachOrder();
     Program bridge = startBridge();
     await("a retry", () -> bridge.outputSoFar().split("RecordTooLargeException", -1).length > 2);
-    await("the others", () -> read().stream().map(ConsumerRecord::key).distinct().count() >= ORDERS - 1);
+    await(
+        "the others",
+        () -> read().stream().map(ConsumerRecord::key).distinct().count() >= ORDERS - 1);
     assertThat(copies).map(ConsumerRecord::key).doesNotContain("merchant/order-0");
 
     var limit = new ConfigEntry("max.message.bytes", "2097152");
@@ -198,7 +204,8 @@ class BridgeIT {
     assertThat(launch().awaitOutput()).contains("is compacted");
     assertThat(launch(config("acks=1")).awaitOutput()).contains("acks must be all");
     assertThat(launch(config("linger.ms=soon")).awaitOutput()).contains("braid: ", "linger.ms");
-    var nowhere = List.of("bridge", topic, "--kafka=127.0.0.1:" + Ports.reserve(), "--timeout=1s", seeds());
+    var nowhere =
+        List.of("bridge", topic, "--kafka=127.0.0.1:" + Ports.reserve(), "--timeout=1s", seeds());
     programs.add(kafka.java(BraidMain.class, nowhere));
     assertThat(programs.getLast().awaitOutput()).contains("did not answer");
     assertThat(cluster.admin.cluster().only(it -> it.name().equals(topic)).groups()).isEmpty();

@@ -2,25 +2,25 @@ package dev.braid.gateway.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.Limits;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import dev.braid.protocol.Limits;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A producer has ten seconds' worth of its quota to send, and a minute to do it in. */
 @Tag("slow")
 class KafkaQuotaIT {
   @RegisterExtension static final KafkaCluster CLUSTER = new KafkaCluster(1, true);
 
-  private static final List<String> VALUES = IntStream.range(0, 200).mapToObj("%0950d"::formatted).toList();
+  private static final List<String> VALUES =
+      IntStream.range(0, 200).mapToObj("%0950d"::formatted).toList();
 
   /** The control. */
   @Test
@@ -40,7 +40,9 @@ class KafkaQuotaIT {
     String token = limit(kind + "-" + idempotent);
     Map<String, Object> settings = CLUSTER.javaSettings(token);
     if (client == StockClient.PYTHON) {
-      settings.keySet().retainAll(Set.of("bootstrap.servers", "security.protocol", "sasl.mechanism"));
+      settings
+          .keySet()
+          .retainAll(Set.of("bootstrap.servers", "security.protocol", "sasl.mechanism"));
       settings.putAll(Map.of("sasl.username", "any", "sasl.password", token));
       settings.put("ssl.ca.location", CLUSTER.authorityFile());
       settings.put("topic.request.timeout.ms", 3_000);
@@ -55,7 +57,8 @@ class KafkaQuotaIT {
       producer.finish();
     }
     List<String> stored = CLUSTER.storedValues(topic);
-    assertThat(idempotent ? stored : stored.stream().distinct().sorted().toList()).isEqualTo(VALUES);
+    assertThat(idempotent ? stored : stored.stream().distinct().sorted().toList())
+        .isEqualTo(VALUES);
   }
 
   /** Told of the rejection while it owes a retry, the client would renumber the first batch. */

@@ -3,6 +3,7 @@ package dev.braid.gateway.kafka;
 import dev.braid.bench.kafka.KafkaNode;
 import dev.braid.server.local.Ports;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +61,7 @@ final class StockBroker implements BeforeAllCallback, AfterAllCallback {
   }
 
   private boolean isListening() {
-    try (var _ = new Socket("127.0.0.1", port)) {
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
       return true;
     } catch (IOException refused) {
       return false;
@@ -91,7 +92,8 @@ final class StockBroker implements BeforeAllCallback, AfterAllCallback {
                 .describeTopics(List.of(topic))
                 .allTopicNames()
                 .toCompletionStage()
-                .handle((found, _) -> found != null && found.get(topic).partitions().size() == count)
+                .handle(
+                    (found, _) -> found != null && found.get(topic).partitions().size() == count)
                 .toCompletableFuture()
                 .join());
   }
