@@ -25,12 +25,13 @@ final class AppendRate {
     busyPerWindow = tuning.laneMessagesPerSecond() * WINDOW_NANOS / Clock.SECOND / LIMIT_DIVISOR;
   }
 
-  void onAppend(long now) {
+  void onAppends(int appends, long now) {
     if (now >= windowEnd) {
       windowEnd = now + WINDOW_NANOS;
       count = 0;
     }
-    if (++count >= busyPerWindow) {
+    count += appends;
+    if (count >= busyPerWindow) {
       busyUntil = windowEnd + WINDOW_NANOS;
     }
   }

@@ -17,6 +17,10 @@ public final class ArrivingFrame {
   final Client client;
   final AppendsReader in;
   long redirectsLeft = MOST_REDIRECTS;
+
+  /** The reader's count at the last append that was metered as it tried to join a run. */
+  int meteredCount;
+
   private final List<Proposals.Pending> prompt = new ArrayList<>();
   private final List<Proposals.Pending> deferred = new ArrayList<>();
 
@@ -53,7 +57,7 @@ public final class ArrivingFrame {
   private void detachUnlessMost(List<Proposals.Pending> appends) {
     long countedBytes = 0;
     for (Proposals.Pending append : appends) {
-      countedBytes += Proposals.bytesOf(append);
+      countedBytes += append.length + Proposals.OVERHEAD_BYTES; // Those that joined it are copies.
     }
     int arrayBytes = in.bytes().length;
     if (countedBytes < arrayBytes - arrayBytes / 8) {

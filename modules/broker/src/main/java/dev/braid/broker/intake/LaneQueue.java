@@ -34,4 +34,11 @@ final class LaneQueue<T> {
   LaneQueue(long laneId) {
     this.laneId = laneId;
   }
+
+  /** Both are negative for appends that leave. */
+  void count(int moreMessages, int moreBytes, boolean areDeferred) {
+    messages += moreMessages;
+    bytes += moreBytes;
+    deferred += areDeferred ? moreMessages : 0;
+  }
 }

@@ -192,7 +192,7 @@ public final class StandbyIntake {
             ByteSlice it = records.remove();
             long position = Records.position(it.bytes(), it.from(), it.length());
             meter.offer(position, it.bytes(), it.from(), it.length(), false);
-            meter.onSaved();
+            meter.onSaved(1);
           }
         });
     unmetered.values().removeIf(ArrayDeque::isEmpty);

@@ -1,5 +1,6 @@
 package dev.braid.broker.lane;
 
+import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.wire.AppendsReader;
@@ -10,7 +11,8 @@ import java.util.Arrays;
 
 /**
  * One append of a frame, whose record stays in the frame's array until it is detached. {@link
- * AppendsReader} says what each field means.
+ * AppendsReader} says what each field means. Those that follow it in sequence may have joined it
+ * ({@link RunBuilder}).
  */
 public class Append {
   /** A record that is all of its array but this much is not worth a copy. */
@@ -36,6 +38,13 @@ public class Append {
   private byte[] bytes;
   private int at;
 
+  /** The appends that have joined it, as an entry holds them; or null. */
+  private byte[] joined;
+
+  private int joinedCount;
+  private int joinedRecordBytes;
+  private int joinedDigest;
+
   /** Of a frame that has been validated. */
   protected Append(AppendsReader in) {
     topic = in.topic();
@@ -54,6 +63,57 @@ public class Append {
     at = in.recordAt();
     position = Records.position(bytes, at, length);
     digestTerm = followsAnother() ? Records.digestTerm(bytes, at, length) : 0;
+  }
+
+  /** The next of those that had joined an append. */
+  protected Append(Append before, byte[] run, ByteReader in) {
+    topic = before.topic;
+    producer = before.producer;
+    lane = before.lane;
+    sequence = before.sequence + 1;
+    floor = before.floor;
+    stampMillis = before.stampMillis;
+    round = before.round;
+    resent = before.resent;
+    delayMillis = before.delayMillis;
+    numbering = null;
+    Batch.Sequenced next = new Batch.Sequenced(run, in, 0);
+    next.read();
+    position = next.position();
+    digestTerm = next.digestTerm();
+    digest = Records.digest(before.digest, digestTerm);
+    length = next.length;
+    bytes = run;
+    at = next.at;
+  }
+
+  final void join(byte[] run, int count, int recordBytes, int lastDigest) {
+    joined = run;
+    joinedCount = count;
+    joinedRecordBytes = recordBytes;
+    joinedDigest = lastDigest;
+  }
+
+  /** Makes it one append again, and returns those that had joined it. */
+  protected final byte[] takeJoined() {
+    byte[] run = joined;
+    join(null, 0, 0, 0);
+    return run;
+  }
+
+  /** With those that have joined it. */
+  public final int count() {
+    return 1 + joinedCount;
+  }
+
+  /** With those that have joined it. */
+  public final int recordBytes() {
+    return length + joinedRecordBytes;
+  }
+
+  /** Its own, or that of the last that has joined it. */
+  public final int lastDigest() {
+    return joined == null ? digest : joinedDigest;
   }
 
   /** Whether its digest must extend that of the append before it. */
@@ -86,8 +146,12 @@ public class Append {
     return at;
   }
 
-  final void writeRecord(ByteWriter out) {
+  /** Its record, and then the appends that have joined it. */
+  final void writeRecords(ByteWriter out) {
     out.bytes(bytes, at, length);
+    if (joined != null) {
+      out.lend(joined, 0, joined.length);
+    }
   }
 
   public final Reply refused(Refusal refusal) {

@@ -82,13 +82,23 @@ public final class Sequences {
     } else if (sequence != Math.max(expected, floor)) {
       return Verdict.OUT_OF_ORDER;
     }
+    save(producer, lane, sequence, digest, Math.max(stampMillis, nowMillis));
+    return Verdict.SAVED;
+  }
+
+  /** The last of the appends that have followed an admitted one in sequence. */
+  void onSaved(long producer, Batch.Sequenced last, long nowMillis) {
+    save(producer, last.lane, last.sequence, last.digest, Math.max(last.stampMillis, nowMillis));
+  }
+
+  private void save(long producer, long lane, long sequence, int digest, long millis) {
+    find(producer, lane);
     if (rows == null) {
       rows = new ProducerRows();
       producers.put(producer, rows);
     }
     rowCount += row < 0 ? 1 : 0;
-    row = rows.put(row, Ids.numberOf(lane), sequence + 1, digest, Math.max(stampMillis, nowMillis));
-    return Verdict.SAVED;
+    row = rows.put(row, Ids.numberOf(lane), sequence + 1, digest, millis);
   }
 
   void forgetBefore(long millis) {

@@ -42,18 +42,18 @@ public final class LogDelay {
   }
 
   /**
-   * A send is saved.
+   * So many sends are saved.
    *
    * @param retriedTwice if so, it counts as the slowest. A first retry may only follow a redirect
    */
-  public void onSaved(int topic, long commitNanos, int reportedMillis, boolean retriedTwice) {
+  public void onSaved(int topic, long commitNanos, int reportedMillis, boolean retriedTwice, int sends) {
     TopicDelay delay = topics.get(topic);
     if (delay == null) {
       delay = new TopicDelay(clock.nanos());
       topics.put(topic, delay);
     }
     delay.add(
-        commitNanos / Clock.MILLISECOND, retriedTwice ? TopicDelay.MAX_MILLIS : reportedMillis);
+        commitNanos / Clock.MILLISECOND, retriedTwice ? TopicDelay.MAX_MILLIS : reportedMillis, sends);
   }
 
   public void endPeriod() {

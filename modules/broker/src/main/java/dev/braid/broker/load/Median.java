@@ -11,8 +11,12 @@ final class Median {
   private int total;
 
   void add(long millis) {
-    counts[Math.clamp(millis, 1, TopicDelay.MAX_MILLIS)]++;
-    total++;
+    add(millis, 1);
+  }
+
+  void add(long millis, int times) {
+    counts[Math.clamp(millis, 1, TopicDelay.MAX_MILLIS)] += times;
+    total += times;
   }
 
   boolean isKnown() {

@@ -67,9 +67,9 @@ public final class Meter {
     return due;
   }
 
-  public void onSaved() {
-    saved.total++;
-    savedInFact++;
+  public void onSaved(int messages) {
+    saved.total += messages;
+    savedInFact += messages;
   }
 
   void advance(long time) {

@@ -108,7 +108,10 @@ public final class Throttle {
    */
   public void onSaved(Append append, Lane lane, long commitNanos, long now) {
     boolean isSplit = lane.info().range().isWithinOneKey();
-    onSaved(append.producer, append.length, append.delayMillis, isSplit, commitNanos, now);
+    int bytes = append.recordBytes() / append.count();
+    for (int i = 0; i < append.count(); i++) {
+      onSaved(append.producer, bytes, append.delayMillis, isSplit, commitNanos, now);
+    }
   }
 
   void onSaved(

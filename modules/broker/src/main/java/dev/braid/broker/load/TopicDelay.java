@@ -35,10 +35,10 @@ public final class TopicDelay {
   }
 
   /** A report of 0 means that the producer has no recent measurement. */
-  void add(long measuredMillis, int reportMillis) {
-    measured.add(measuredMillis);
+  void add(long measuredMillis, int reportMillis, int sends) {
+    measured.add(measuredMillis, sends);
     if (reportMillis > 0) {
-      reported.add(reportMillis);
+      reported.add(reportMillis, sends);
     }
   }
 

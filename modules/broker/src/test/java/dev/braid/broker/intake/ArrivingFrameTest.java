@@ -1,5 +1,6 @@
 package dev.braid.broker.intake;
 
+import dev.braid.protocol.codec.ByteReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.lane.Verdict;
@@ -71,6 +72,11 @@ class ArrivingFrameTest {
   private Proposals.Pending next() {
     in.next();
     return new Proposals.Pending(in) {
+      @Override
+      protected Proposals.Pending readNext(byte[] joined, ByteReader from) {
+        throw new AssertionError("none has joined it");
+      }
+
       @Override
       protected void onVerdict(Verdict verdict) {}
 

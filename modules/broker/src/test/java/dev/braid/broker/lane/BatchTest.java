@@ -72,8 +72,8 @@ class BatchTest {
           @Override
           public void onAppend(Batch.Sequenced it, int at, int length) {
             long digest = it.digest;
-            long position = it.position(entry, at, length);
-            long term = it.digestTerm(entry, at, length);
+            long position = it.position();
+            long term = it.digestTerm();
             read.add(
                 List.of(it.lane, it.sequence, it.floor, it.stampMillis, digest, position, term));
           }

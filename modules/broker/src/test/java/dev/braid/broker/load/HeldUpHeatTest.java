@@ -24,7 +24,7 @@ class HeldUpHeatTest {
     boolean believed = false;
     for (int step = 1; step <= 100; step++) {
       for (int i = 0; step <= steps && i < messagesEachStep; i++) {
-        meter.onSaved();
+        meter.onSaved(1);
       }
       meter.advance(step * Meter.STEP_NANOS);
       believed |= detector.alarm(true).isPresent();

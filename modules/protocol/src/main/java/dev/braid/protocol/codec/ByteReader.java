@@ -59,7 +59,22 @@ public final class ByteReader {
     return (only >>> 1) ^ -(only & 1);
   }
 
+  /** Up to eight bytes are read at once, since a loop over them would be mispredicted. */
   private long longVarint() {
+    long word = remaining() < Long.BYTES ? -1 : Long.reverseBytes(BigEndian.int64(bytes, at));
+    long lasts = ~word & 0x8080808080808080L;
+    if (lasts == 0) {
+      return varintByBytes();
+    }
+    at += (Long.numberOfTrailingZeros(lasts) + 1) >>> 3;
+    word &= lasts ^ (lasts - 1);
+    word = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
+    word = (word & 0x00003FFF00003FFFL) | (word & 0x3FFF00003FFF0000L) >>> 2;
+    word = (word & 0x000000000FFFFFFFL) | (word & 0x0FFFFFFF00000000L) >>> 4;
+    return (word >>> 1) ^ -(word & 1);
+  }
+
+  private long varintByBytes() {
     long value = 0;
     for (int i = at, shift = 0; shift < 64; shift += 7) {
       if (i == end) {
@@ -129,6 +144,11 @@ public final class ByteReader {
     }
     at += length;
     return at - length;
+  }
+
+  /** Returns to a place that {@link #at} gave. */
+  public void backTo(int earlier) {
+    at = earlier;
   }
 
   public void expectEnd() {

@@ -89,7 +89,11 @@ public final class ByteWriter {
   }
 
   public ByteWriter bytes(byte[] source, int from, int length) {
-    varint(length);
+    return varint(length).lend(source, from, length);
+  }
+
+  /** As {@link #raw}, for bytes that will not change until {@link #finish}. */
+  public ByteWriter lend(byte[] source, int from, int length) {
     if (length < LOAN_BYTES) {
       return raw(source, from, length);
     }
@@ -142,6 +146,15 @@ public final class ByteWriter {
       return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     }
     return finishBehind(NOTHING);
+  }
+
+  /** A copy of what was written. The writer is then empty, and keeps its capacity. */
+  public byte[] take() {
+    byte[] written = loans.isEmpty() ? Arrays.copyOf(bytes, size) : finishBehind(NOTHING);
+    size = 0;
+    loans = List.of();
+    lentBytes = 0;
+    return written;
   }
 
   /** As {@link #finish}, in one array with a header. */

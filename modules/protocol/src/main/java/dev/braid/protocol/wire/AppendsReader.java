@@ -22,6 +22,7 @@ public final class AppendsReader {
   private final int topic;
   private int count;
   private int flags;
+  private int flagsBefore;
   private long lane;
   private long sequence;
   private long floor;
@@ -46,6 +47,7 @@ public final class AppendsReader {
     if (count > 0 && in.remaining() == 0) {
       return false;
     }
+    flagsBefore = flags;
     flags = in.int8();
     if (++count > Request.Appends.MOST_APPENDS) {
       throw new MalformedException("more than " + (count - 1) + " appends in a frame");
@@ -74,6 +76,14 @@ public final class AppendsReader {
       throw new MalformedException("a record ends before its ID");
     }
     return true;
+  }
+
+  /**
+   * Whether it is a plain append that differs from the one before it only in its record, its
+   * digest, and having the next sequence number.
+   */
+  public boolean continuesRun() {
+    return flags == (flagsBefore & RESENT) && (flagsBefore & NUMBERED) == 0;
   }
 
   private boolean has(int flag) {
