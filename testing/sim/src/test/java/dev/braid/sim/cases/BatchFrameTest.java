@@ -51,6 +51,42 @@ class BatchFrameTest {
     assertThat(sendBy(leader)).containsExactly("saved 1", "OutOfOrder 5", "saved 2");
   }
 
+  @Test
+  void eachAppendOfARunThatFollowsAGapIsRefused() {
+    for (int sequence = 3; sequence < 6; sequence++) {
+      add(PRODUCER, sequence, 0);
+    }
+
+    assertThat(sendBy(leader)).containsExactly("OutOfOrder 3", "OutOfOrder 4", "OutOfOrder 5");
+  }
+
+  @Test
+  void aRunThatBeginsWithCopiesHasItsRestSaved() {
+    add(PRODUCER, 0, 0);
+    add(PRODUCER, 1, 0);
+    assertThat(sendBy(leader)).containsExactly("saved 1");
+
+    digest = 0;
+    for (int sequence = 0; sequence < 5; sequence++) {
+      add(PRODUCER, sequence, 1);
+    }
+    assertThat(sendBy(leader)).containsExactly("saved 4");
+
+    add(PRODUCER, 5, 1);
+    assertThat(sendBy(leader)).containsExactly("saved 5");
+  }
+
+  @Test
+  void aWrongDigestEndsARun() {
+    add(PRODUCER, 0, 0);
+    add(PRODUCER, 1, 0);
+    digest++;
+    add(PRODUCER, 2, 0);
+    add(PRODUCER, 3, 0);
+
+    assertThat(sendBy(leader)).containsExactly("saved 1", "OutOfOrder 2", "OutOfOrder 3");
+  }
+
   /** Only the first append's producer is checked against the proof. */
   @ParameterizedTest(name = "relayed: {0}")
   @ValueSource(booleans = {false, true})
