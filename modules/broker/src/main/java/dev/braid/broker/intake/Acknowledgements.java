@@ -46,7 +46,13 @@ final class Acknowledgements {
 
   /** The outcome is null unless the append is a named producer's. */
   void add(Client to, Append append, long tookNanos, NumberOutcome itsOutcome) {
-    add(to, append, append.sequence + append.count() - 1, append.lastDigest(), tookNanos, itsOutcome);
+    add(
+        to,
+        append,
+        append.sequence + append.count() - 1,
+        append.lastDigest(),
+        tookNanos,
+        itsOutcome);
   }
 
   /** For an append that has just been stored in that lane. */

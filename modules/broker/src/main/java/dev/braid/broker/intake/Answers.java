@@ -1,32 +1,18 @@
 package dev.braid.broker.intake;
 
-import dev.braid.broker.cluster.Client;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Verdict;
 import dev.braid.broker.lead.LeaderContext;
-import dev.braid.broker.lead.Proposals;
 import dev.braid.broker.lead.Trace;
-import dev.braid.broker.load.Meter;
 import dev.braid.broker.load.Meters;
-import dev.braid.broker.seal.SealPlanner;
 import dev.braid.log.Marks;
-import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.model.NodeReport;
-import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.model.Stage;
-import dev.braid.protocol.port.Clock;
-import dev.braid.protocol.wire.AppendsReader;
-import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Rounds;
-import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.agrona.collections.Int2IntCounterMap;
-import org.agrona.collections.Long2ObjectHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Tells producers what became of their appends, and counts those that are saved. */
 final class Answers {

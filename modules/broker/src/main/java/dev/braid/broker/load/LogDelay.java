@@ -46,14 +46,17 @@ public final class LogDelay {
    *
    * @param retriedTwice if so, it counts as the slowest. A first retry may only follow a redirect
    */
-  public void onSaved(int topic, long commitNanos, int reportedMillis, boolean retriedTwice, int sends) {
+  public void onSaved(
+      int topic, long commitNanos, int reportedMillis, boolean retriedTwice, int sends) {
     TopicDelay delay = topics.get(topic);
     if (delay == null) {
       delay = new TopicDelay(clock.nanos());
       topics.put(topic, delay);
     }
     delay.add(
-        commitNanos / Clock.MILLISECOND, retriedTwice ? TopicDelay.MAX_MILLIS : reportedMillis, sends);
+        commitNanos / Clock.MILLISECOND,
+        retriedTwice ? TopicDelay.MAX_MILLIS : reportedMillis,
+        sends);
   }
 
   public void endPeriod() {

@@ -1,10 +1,10 @@
 package dev.braid.broker.intake;
 
-import dev.braid.protocol.codec.ByteReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.lane.Verdict;
 import dev.braid.broker.lead.Proposals;
+import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;

@@ -69,6 +69,16 @@ class CodecTest {
   }
 
   @Property
+  void varintsOfEveryLengthAreReadWhateverFollows(@ForAll long bits, @ForAll byte[] after) {
+    for (int shift = 0; shift < Long.SIZE; shift++) {
+      byte[] bytes = new ByteWriter().varint(bits >> shift).raw(after, 0, after.length).finish();
+      ByteReader in = new ByteReader(bytes);
+      assertThat(in.varint()).isEqualTo(bits >> shift);
+      assertThat(in.remaining()).isEqualTo(after.length);
+    }
+  }
+
+  @Property
   void whatIsWrittenIsRead(@ForAll long wide, @ForAll int narrow, @ForAll byte[] bytes) {
     ByteWriter out = new ByteWriter(0).varint(wide).int64(wide).bytes(bytes).int32(narrow);
     ByteReader in = new ByteReader(out.varint(narrow).finish());
