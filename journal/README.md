@@ -59,6 +59,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Security](security.md), [certificates that are renewed under a running node](certificates.md), [quotas for each principal](quotas.md), [what an operator deploys](deployment.md), and [the console](console.md)
 - [Defaults of the command line](command-line-defaults.md): comments in settings, answers instead of pipes, and guarded deletes
 - [The house](house.md): which classes were parted or renamed, and which were left
+- [The shape of the manual](manual.md)
 
 **Speed and size**
 - [The baseline](baseline.md), [the runs of round one](runs-round-one.md), and [what went wrong in them](runs.md)

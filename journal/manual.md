@@ -1,0 +1,28 @@
+# The shape of the manual
+
+**Problem.** The known issues took over half of the README. One page held installing, settings, monitoring and every runbook. The guarantees held the rules for restarts, full disks, seeks and dead letters, in words that nothing defined, beside the results of old runs. Nothing showed how to write a producer or a worker.
+
+**Decision.** One job has one page, and a rule stands on the page of the job that meets it. The guarantees keep the promises and their conditions, and link to the rest. Open bugs are listed once, and the benchmark's figures are left out of that list.
+
+| | before | after |
+| --- | ---: | ---: |
+| words in the README | 2,220 | 1,030 |
+| words in the README and the pages that were reworked | 36,600 | 37,200 |
+
+**The manual did not get shorter.** We had guessed that it would. But the old text was compressed more than it was repeated, so plain sentences and four new guides took back all that the cuts saved. A reader with one job now reads less.
+
+## The README's counts of open bugs
+
+| option | why not |
+| --- | --- |
+| Exact counts | Two fixes on different branches each change 15 to 14. Git merges that silently, and the test then fails on main |
+| No counts | A reader could not tell three bugs from thirty |
+| **Round counts, checked to within three, and the worst bugs by name** | Chosen |
+
+## What following the pages found
+
+- The path of an append left out `Leader`, which joins all its steps, and `DeliveryManager`. The path of a split did not say which commit decides it. Both now name the methods to open.
+- Delivery's methods still had the names of classes that had been [renamed](house.md).
+- The protocol told a worker to dial every node, and then to dial a sample. Its list of commands lacked `RaiseFormat` and `FinishRestore`.
+- No page said that `max-connections` is 32,768 by default.
+- The README's worker and the guide's batch worker had one group's name, so the first took all the messages when `JavaGuidesIT` ran both.
