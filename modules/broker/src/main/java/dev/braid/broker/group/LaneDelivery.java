@@ -8,6 +8,7 @@ import dev.braid.broker.lead.Cuts;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.storage.PageReader;
 import dev.braid.broker.storage.TimeSearch;
+import dev.braid.protocol.Backoff;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
@@ -33,9 +34,7 @@ final class LaneDelivery {
   private static final long NO_STOP = Long.MAX_VALUE;
 
   /** How long the quicker slices may wait for the slower, in order to rejoin. */
-  private static final long REJOIN_NANOS = 20 * Clock.MILLISECOND;
-
-  private static final int MAX_REJOIN_DOUBLINGS = 10;
+  private static final Backoff REJOIN = new Backoff(20 * Clock.MILLISECOND, 10);
 
   final Lane lane;
   final GroupInfo group;
@@ -75,7 +74,7 @@ final class LaneDelivery {
   private long rejoins;
 
   /** How many attempts to rejoin an isolated slice have begun since one last succeeded. */
-  private int rejoinDoublings;
+  private int rejoinAttempts;
 
   private boolean started;
 
@@ -349,10 +348,9 @@ final class LaneDelivery {
       return;
     }
     long attempt = ++rejoins;
-    long patienceNanos = REJOIN_NANOS;
+    long patienceNanos = REJOIN.firstNanos();
     if (adjacent.stream().anyMatch(sender -> sender.range.width() == 1)) {
-      patienceNanos <<= rejoinDoublings;
-      rejoinDoublings = Math.min(rejoinDoublings + 1, MAX_REJOIN_DOUBLINGS);
+      patienceNanos = REJOIN.nanos(rejoinAttempts++);
     }
     joining = List.copyOf(adjacent);
     stopAt = hasInheritedInPart() ? joining.getFirst().handled() : lane.end();
@@ -383,7 +381,7 @@ final class LaneDelivery {
         && joining.stream().allMatch(it -> it.handled() == stopAt && it.isActive())) {
       // They have handled all that they were sent, so their leases need not be waited out.
       context.mark("group.rejoined");
-      rejoinDoublings = 0;
+      rejoinAttempts = 0;
       Range joined = new Range(joining.getFirst().range.start(), joining.getLast().range.end());
       reslice(joining, List.of(succeed(joining.getFirst(), joined, 0)));
     }

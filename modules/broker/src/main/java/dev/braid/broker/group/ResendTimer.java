@@ -1,14 +1,15 @@
 package dev.braid.broker.group;
 
+import dev.braid.protocol.Backoff;
 import dev.braid.protocol.port.Clock;
 
 /** When pages that have not arrived are taken for lost. It backs off, since they may be queued. */
 final class ResendTimer {
   static final long FIRST_NANOS = Clock.SECOND;
-  private static final int MAX_DOUBLINGS = 2;
+  private static final Backoff WAIT = new Backoff(FIRST_NANOS, 2);
 
   private long startedAt;
-  private int doublings;
+  private int expiries;
   private boolean askedFor;
   private long droppedTo;
 
@@ -17,7 +18,7 @@ final class ResendTimer {
   }
 
   void onArrived(long now) {
-    doublings = 0;
+    expiries = 0;
     droppedTo = 0;
     restart(now);
   }
@@ -44,10 +45,10 @@ final class ResendTimer {
 
   /** Says whether it has run out, and if so waits longer the next time. */
   boolean expire(long now) {
-    if (now - startedAt <= FIRST_NANOS << doublings) {
+    if (now - startedAt <= WAIT.nanos(expiries)) {
       return false;
     }
-    doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
+    expiries++;
     droppedTo = 0;
     return true;
   }

@@ -9,6 +9,7 @@ import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.load.HotLaneDetector;
 import dev.braid.broker.load.Meter;
 import dev.braid.broker.load.Meters;
+import dev.braid.protocol.Backoff;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Seal;
@@ -103,7 +104,8 @@ final class MergePolicy {
           && shouldGoHome(lane, calm, load, leaving.getOrDefault(home, 0.0))
           && budget.take()) {
         leaving.merge(home, meters.messagesPerSecond(lane), Double::sum);
-        calm.moveAt = context.nanos() + (retryNanos() << Math.min(calm.moves++, MAX_DOUBLINGS));
+        calm.moveAt =
+            context.nanos() + new Backoff(retryNanos(), MAX_DOUBLINGS).nanos(calm.moves++);
         plans.add(move(lane, home, "quiet, so going home to merge"));
       }
     }

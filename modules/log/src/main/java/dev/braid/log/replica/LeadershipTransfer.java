@@ -5,6 +5,7 @@ import dev.braid.log.ReplicaContext;
 import dev.braid.log.Standing;
 import dev.braid.log.raft.Raft;
 import dev.braid.log.store.Tail;
+import dev.braid.protocol.Backoff;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
@@ -27,7 +28,7 @@ final class LeadershipTransfer {
   /**
    * An attempt holds the log's writes, so one that is not needed waits longer after each failure.
    */
-  private static final int MAX_DOUBLINGS = 7;
+  private static final Backoff RETRY = new Backoff(RETRY_NANOS, 7);
 
   /**
    * How long the preferred replica must keep up before it gets the lead back: clients need time to
@@ -106,7 +107,7 @@ final class LeadershipTransfer {
     clearAt = slow ? clearAt : context.nanos();
     boolean needed =
         !own.fit() || own.reach() == Standing.Reach.POOR || isOutgoing(wanted) || slowDisk;
-    long retryNanos = RETRY_NANOS << (needed ? 0 : Math.clamp(failures - 1, 0, MAX_DOUBLINGS));
+    long retryNanos = RETRY.nanos(needed ? 0 : failures - 1);
     if (context.nanos() - beganAt <= patienceNanos + retryNanos) {
       return false;
     }

@@ -2,6 +2,7 @@ package dev.braid.client.core.producer;
 
 import dev.braid.client.core.Link;
 import dev.braid.client.core.Links;
+import dev.braid.protocol.Backoff;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Loop;
@@ -152,7 +153,7 @@ final class Hedges {
         >= Math.max(
             outbox.hedges == 0
                 ? budget.stretched(patience)
-                : patience << Math.min(2 * outbox.hedges, MAX_DOUBLINGS),
+                : new Backoff(patience, MAX_DOUBLINGS).nanos(2 * outbox.hedges),
             2 * (outbox.vouchedAt - outbox.progressAt))) {
       // By twice its last answer, the relay can have been ignored for half of the wait.
       askRelay(outbox, now);

@@ -1,5 +1,6 @@
 package dev.braid.client.core.producer;
 
+import dev.braid.protocol.Backoff;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
@@ -10,6 +11,7 @@ import java.util.List;
 final class Leaders {
   static final long ASK_NANOS = 150 * Clock.MILLISECOND;
 
+  private static final Backoff ASK_AGAIN = new Backoff(ASK_NANOS, 2);
   private static final long DELAY_FRESH_NANOS = 250 * Clock.MILLISECOND;
 
   /** Over ten seconds' worth. A log's terms go back if the disks that had them are lost. */
@@ -119,7 +121,7 @@ final class Leaders {
       return 1;
     }
     long since = now - guess.questionedAt;
-    long every = ASK_NANOS << Math.min(guess.questions / 8, 2);
+    long every = ASK_AGAIN.nanos(guess.questions / 8);
     if (since < every) {
       return 0;
     }

@@ -1,5 +1,6 @@
 package dev.braid.client.core.producer;
 
+import dev.braid.protocol.Backoff;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,8 +19,7 @@ final class RelayChoice {
    */
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  private static final long FIRST_AVOIDED_NANOS = 60 * Clock.SECOND;
-  private static final int MAX_DOUBLINGS = 5;
+  private static final Backoff AVOIDANCE = new Backoff(60 * Clock.SECOND, 5);
 
   private record Avoided(long order, long until, int times) {}
 
@@ -43,8 +43,8 @@ final class RelayChoice {
   /** It may still be unwell when it is tried again, so each time it is avoided for longer. */
   void avoid(int node, long now) {
     Avoided last = avoided.get(node);
-    int times = last == null ? 0 : Math.min(last.times + (now < last.until ? 0 : 1), MAX_DOUBLINGS);
-    long nanos = FIRST_AVOIDED_NANOS << times;
+    int times = last == null ? 0 : last.times + (now < last.until ? 0 : 1);
+    long nanos = AVOIDANCE.nanos(times);
     avoided.put(node, new Avoided(givenUp++, now + nanos + random.nextLong(nanos), times));
   }
 

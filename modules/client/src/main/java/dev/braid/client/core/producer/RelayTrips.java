@@ -1,5 +1,6 @@
 package dev.braid.client.core.producer;
 
+import dev.braid.protocol.Backoff;
 import dev.braid.protocol.port.Clock;
 
 /**
@@ -17,8 +18,7 @@ final class RelayTrips {
   private static final int LEAST_NODES = 3;
 
   private static final long MARGIN_NANOS = 10 * Clock.MILLISECOND;
-  private static final long FIRST_PAUSE_NANOS = 2 * Clock.SECOND;
-  private static final int MAX_DOUBLINGS = 6;
+  private static final Backoff PAUSE = new Backoff(2 * Clock.SECOND, 6);
 
   private double losses;
 
@@ -48,7 +48,7 @@ final class RelayTrips {
     if (!slow || now < pausedUntil) {
       return false;
     }
-    pausedUntil = now + (FIRST_PAUSE_NANOS << Math.min(replacements++, MAX_DOUBLINGS));
+    pausedUntil = now + PAUSE.nanos(replacements++);
     return true;
   }
 

@@ -1,6 +1,7 @@
 package dev.braid.client.core.producer;
 
 import dev.braid.client.core.Link;
+import dev.braid.protocol.Backoff;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
@@ -19,11 +20,10 @@ import java.util.Map;
 @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes its counts.
 final class Transmitter {
   private static final long OVERDUE_NANOS = 12 * Clock.MILLISECOND;
-  private static final long FIRST_PAUSE_NANOS = Clock.MILLISECOND;
-  private static final int MAX_DOUBLINGS = 6;
+  private static final Backoff PAUSE = new Backoff(Clock.MILLISECOND, 6);
 
   /** A node that says it is busy is left alone for longer than one that is being looked for. */
-  private static final int BUSY_DOUBLINGS = 9;
+  private static final Backoff BUSY_PAUSE = new Backoff(Clock.MILLISECOND, 9);
 
   /** Once the budget is spent, the longest pause comes after three refusals, and not ten. */
   private static final int UNBUDGETED_DOUBLINGS = 3;
@@ -260,7 +260,7 @@ final class Transmitter {
 
   void retryMuchLater(Outbox outbox, String trouble) {
     outbox.setbacks += budget.quickRetries.take(loop.nanos()) ? 0 : UNBUDGETED_DOUBLINGS;
-    retryLater(outbox, trouble, BUSY_DOUBLINGS);
+    retryLater(outbox, trouble, BUSY_PAUSE);
   }
 
   void retryOverQuota(Outbox outbox, String trouble) {
@@ -269,17 +269,16 @@ final class Transmitter {
   }
 
   void retryLater(Outbox outbox, String trouble) {
-    retryLater(outbox, trouble, MAX_DOUBLINGS);
+    retryLater(outbox, trouble, PAUSE);
   }
 
-  private void retryLater(Outbox outbox, String trouble, int maxDoublings) {
+  private void retryLater(Outbox outbox, String trouble, Backoff pause) {
     outbox.trouble = trouble;
     outbox.rewind(true);
     outbox.paused = true;
     int round = outbox.round;
-    long pause = FIRST_PAUSE_NANOS << Math.min(outbox.setbacks++, maxDoublings);
     loop.schedule(
-        pause / 2 + host.random().nextLong(pause),
+        pause.jitteredNanos(outbox.setbacks++, host.random()),
         () -> {
           if (outbox.round == round) {
             outbox.paused = false;

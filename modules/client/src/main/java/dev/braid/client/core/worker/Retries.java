@@ -1,5 +1,6 @@
 package dev.braid.client.core.worker;
 
+import dev.braid.protocol.Backoff;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
@@ -19,8 +20,7 @@ import java.util.PriorityQueue;
  * <p>Only the first unfinished message of a sub-key is kept here. The others follow it.
  */
 final class Retries {
-  private static final long FIRST_BACKOFF_NANOS = 20 * Clock.MILLISECOND;
-  private static final int MAX_DOUBLINGS = 8;
+  private static final Backoff BACKOFF = new Backoff(20 * Clock.MILLISECOND, 8);
 
   /**
    * With this many failing sub-keys a slice reads no further. When everything fails, as when a
@@ -56,7 +56,7 @@ final class Retries {
     return slice.failingSubKeys > 0
         && slice.isCalledAlone()
         && oldest.failures > 0
-        && oldest.attempt <= MAX_DOUBLINGS;
+        && oldest.attempt <= BACKOFF.maxDoublings();
   }
 
   /** A position of the key that has most of a slice's failing sub-keys, if those are many. */
@@ -105,7 +105,7 @@ final class Retries {
   }
 
   static long backOffNanos(int failedAttempts) {
-    return FIRST_BACKOFF_NANOS << Math.min(failedAttempts - 1, MAX_DOUBLINGS);
+    return BACKOFF.nanos(failedAttempts - 1);
   }
 
   void onHandled(Pending message) {
