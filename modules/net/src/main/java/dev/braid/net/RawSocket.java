@@ -1,5 +1,6 @@
 package dev.braid.net;
 
+import dev.braid.protocol.port.Clock;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.IoEvent;
@@ -152,8 +153,14 @@ abstract class RawSocket implements IoHandle {
 
   /** Edge-triggered, so its interest never changes. */
   private static final class OnEpoll extends RawSocket implements EpollIoHandle {
+    /** Half of the least time for which Linux delays an acknowledgement. */
+    private static final long PROMPT_NANOS = 20 * Clock.MILLISECOND;
+
     private final Socket socket;
     private final EpollSocketChannelConfig options;
+
+    /** A writer that sees an old value makes one needless system call. */
+    private long receivedAt = System.nanoTime() - PROMPT_NANOS;
 
     OnEpoll(Socket socket, EpollSocketChannelConfig options) {
       this.options = options;
@@ -187,6 +194,7 @@ abstract class RawSocket implements IoHandle {
 
     @Override
     int receive(ByteBuffer into) throws IOException {
+      receivedAt = System.nanoTime();
       int count = socket.recv(into, into.position(), into.limit());
       into.position(into.position() + Math.max(0, count));
       return count;
@@ -195,8 +203,16 @@ abstract class RawSocket implements IoHandle {
     @Override
     void send(ByteBuffer from) throws IOException {
       from.position(from.position() + socket.send(from, from.position(), from.limit()));
-      // After one answer that took 40 ms, Linux would acknowledge the next request in a packet of
-      // its own. See journal/relays.md.
+      if (System.nanoTime() - receivedAt >= PROMPT_NANOS) {
+        keepDelayingAcknowledgements();
+      }
+    }
+
+    /**
+     * After one answer that took 40 ms, Linux would acknowledge the next request in a packet of its
+     * own. See journal/relays.md.
+     */
+    private void keepDelayingAcknowledgements() throws IOException {
       try {
         options.setTcpQuickAck(false);
       } catch (ChannelException e) {
