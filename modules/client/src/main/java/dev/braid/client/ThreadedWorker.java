@@ -57,6 +57,12 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   private volatile boolean rejected;
 
+  /**
+   * Whether the worker's thread is in a call. It looks for work afterwards anyway, and to unpark it
+   * now would wake a handler that is waiting for something else.
+   */
+  private volatile boolean isCalling;
+
   /** No call may begin, though the loop may have yet to stop the core. */
   private volatile boolean aborted;
 
@@ -111,7 +117,9 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
             loop.execute(core::keepTicking); // It throws if the loop has ended.
           }
         } else if (executor == null) {
+          isCalling = true;
           invoke(call);
+          isCalling = false;
         } else {
           unsubmitted.add(call);
         }
@@ -290,7 +298,9 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   @Override
   public void wake() {
-    LockSupport.unpark(thread);
+    if (!isCalling) {
+      LockSupport.unpark(thread);
+    }
   }
 
   @Override

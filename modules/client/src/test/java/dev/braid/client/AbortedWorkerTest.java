@@ -20,6 +20,8 @@ import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Result;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -133,6 +135,32 @@ class AbortedWorkerTest {
     release.complete(null);
   }
 
+  @Test
+  void pagesDoNotWakeAHandlerThatIsWaiting() throws Exception {
+    CompletableFuture<Thread> caller = new CompletableFuture<>();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    start(
+        Optional.empty(),
+        () -> {
+          caller.complete(Thread.currentThread());
+          release.join();
+        });
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long id = caller.get().getId();
+    long waitsBefore = threads.getThreadInfo(id).getWaitedCount();
+
+    for (long offset = 3; offset < 103; offset++) {
+      deliver(offset);
+      Thread.sleep(1);
+    }
+
+    assertThat(threads.getThreadInfo(id).getWaitedCount() - waitsBefore).isLessThan(10);
+    release.complete(null);
+    while (handled.size() < 103) {
+      Thread.sleep(1);
+    }
+  }
+
   /** It is given three messages of one sub-key. */
   private void start(Optional<Executor> executor, Runnable inCall) {
     var limits = new HandlerLimits(1, 1, 30 * Clock.SECOND, 1 << 20);
@@ -159,11 +187,15 @@ class AbortedWorkerTest {
     wire.answer(new Reply.Assign(GRANT, 1, 1, Range.ALL, 0, 0, 0, List.of()));
     wire.answer(new Reply.Lease(loop.nanos(), List.of(GRANT), List.of(0)));
     for (long offset = 0; offset < 3; offset++) {
-      Message message = Message.of("shop", "order", new byte[1]);
-      byte[] record = Records.encode(new MessageId(1, offset), message);
-      byte[] items = new ByteWriter().varint(0).varint(0).bytes(record).finish();
-      wire.answer(new Reply.Deliver(GRANT, new Page(1, offset, offset + 1, items), false));
+      deliver(offset);
     }
+  }
+
+  private void deliver(long offset) {
+    Message message = Message.of("shop", "order", new byte[1]);
+    byte[] record = Records.encode(new MessageId(1, offset), message);
+    byte[] items = new ByteWriter().varint(0).varint(0).bytes(record).finish();
+    wire.answer(new Reply.Deliver(GRANT, new Page(1, offset, offset + 1, items), false));
   }
 
   /** Takes tasks from any thread. Its clock stands still. */
