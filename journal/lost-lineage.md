@@ -38,10 +38,9 @@ Their intact logs then stopped. Each refusal rested on an argument.
 
 ## What is left
 
-[Repeats in a copy](bugs/copied-history-repeats.md) and [a second cluster](retired-controller.md) were fixed later. Each of these has a page and a marked test.
+[Repeats in a copy](bugs/copied-history-repeats.md), [a second cluster](retired-controller.md) and [producers of lost lanes](bugs/client-of-a-lost-history.md) were fixed later. Each of these has a page and a marked test.
 
 - [refused-after-a-rollback](bugs/refused-after-a-rollback.md): one forgotten node that has no log's majority stops, and its copies must be exported.
-- [client-of-a-lost-history](bugs/client-of-a-lost-history.md): clients that ran on must be restarted.
 
 ## Wrong guesses
 

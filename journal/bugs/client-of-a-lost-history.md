@@ -1,6 +1,6 @@
 # client-of-a-lost-history
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: the developer of [lost-lineage](../lost-lineage.md), by reading. A script has since shown it in the simulator
 
@@ -12,10 +12,17 @@ A lane split, and its log then lost that seal with two disks. A producer that ha
 
 A client's map only moves forward. It keeps the lost lanes, or a term that is higher than the reopened log's.
 
-## Why it is open
+## Fix
 
-No fix was built. A client cannot tell such a log from a node that is behind, whose answers it must ignore. Restart the clients after a rollback.
+A client cannot tell such a log from a node that is behind, but the log's leader can. A child's ID is committed in its log before any producer hears of it, so one that is still unused after a later commit was lost (`LostLanes`).
+The leader then answers as for a retired lane, with the open lanes. So it does if the ID has since been given to a lane of another range. A producer already doubted a term after 32 questions.
+
+A producer must still be restarted if its topic was lost for good, or a whole log with all of its nodes.
+
+## Cost
+
+A send that was in doubt in the lost lane fails as "unknown". Once the controller has restarted, a message for the wrong lane is redirected, and no longer rejected as invalid.
 
 ## Test
 
-`UnrepairedRollbackTest.aProducerThatRanOnLeavesALaneThatWasLost`, marked.
+`ClientOfALostHistoryTest`.

@@ -13,7 +13,6 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
-import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
 import java.util.List;
@@ -43,19 +42,6 @@ class UnrepairedRollbackTest {
     rollback.goBack();
 
     rollback.assertThatAllIsDelivered("orders");
-  }
-
-  @Test
-  @KnownBug("client-of-a-lost-history")
-  void aProducerThatRanOnLeavesALaneThatWasLost() {
-    Rollback rollback = new Rollback(cluster);
-    cluster.admin().split(cluster.admin().laneOf("orders", "merchant", "order").id(), 2);
-    SimProducer producer = cluster.producer("orders");
-
-    rollback.goBack();
-    cluster.awaitWhole();
-
-    cluster.await("it is saved", producer.send("merchant", "order")::isSaved);
   }
 
   /** The fourth node brings the old copies' directories up to date, so no disk is a stranger. */

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 public final class LastChanges {
   private static final int MOST_RECOVERED = 1_024;
 
+  /** The controller's first term begins as any restart does. */
+  private static final long FOUNDING_RESTART = 2;
+
   record Seen(int node, long version) {}
 
   /** A replica that reopened its log on an old copy, and had to give way at this version. */
@@ -87,6 +90,10 @@ public final class LastChanges {
   /** That of the last {@link Change.ControllerRestarted}; or 0. */
   public long restarted() {
     return restarted;
+  }
+
+  public boolean hasRestartedSinceFounding() {
+    return restarted > FOUNDING_RESTART;
   }
 
   /** Whether a log may know of an ID that the controller has lost. It then gives out none. */
