@@ -25,4 +25,4 @@ Once three voters have left, five dials a second to each of up to twelve address
 
 ## Test
 
-`RetiredControllerTest`.
+`RetiredControllerTest`; on real processes, `LostNewsIT`.

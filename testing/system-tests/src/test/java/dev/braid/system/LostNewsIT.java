@@ -41,6 +41,11 @@ class LostNewsIT {
   }
 
   @Test
+  void retiredFoundersOnOldCopiesAcknowledgeNothing(@TempDir Path folder) throws Exception {
+    Script.passes("retired-controller", "trigger", folder);
+  }
+
+  @Test
   void aLogThatReopensWithoutANodeCanBeExportedWhole(@TempDir Path folder) throws Exception {
     Script.passes("log-reopens-without-a-node", "trigger", folder);
   }
