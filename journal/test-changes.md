@@ -1191,3 +1191,9 @@ But sends are judged only in the 4 s after a node is killed, when a failover als
 This marked test of `UnrepairedRollbackTest` had never passed. It wanted the old disks merged into the later cluster, which [was rejected](retired-controller.md#options).
 `RetiredControllerTest.theyAcknowledgeNothing` has the same faults and timing, and two shorter waits. It requires that the old nodes acknowledge no send, and that the later cluster keeps every message and takes more.
 `aSendThatWasInDoubtIsStoredOnce` moved unchanged to `CopiedHistoryTest`.
+
+## A node that keeps stalling now gives way
+
+`SlowNetworkTest.aNodeThatKeepsStallingIsNotTakenForASlowNetwork` stopped one leader for 70% of the time, and required that it go on leading. That breaks promise 6, and [is no longer wanted](stopping-nodes.md) where a peer carries the same load.
+Two tests replace it, with the same stalls. One keeps the name and the assertion, and gives traffic only to the stalling node, so that only the rule for networks could move its logs.
+The other keeps the traffic. It requires that every lane be quiet after 10 s, and that the node still lead nothing 20 s after the stalls. Taken for a poor network, it would be back in 4 s. Nobody else has read this change yet.

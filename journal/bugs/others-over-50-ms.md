@@ -24,7 +24,7 @@ No key that it did not lead took over 50 ms, to acknowledgement or delivery, dir
 
 **Still open:** after a failover at a sale's peak, one node leads two logs. If that fills its loop, its own keys wait too. A host that withholds CPU, or stalls a disk that several replicas share, also breaks the promise.
 In [one `failover-at-peak` on a calm host](../quiet-runs.md), at 4325f85d, one second missed, at 94 ms. It came 4 s after a kill, and its slow messages were waiting for their leader to read them.
-In `gray-failures`, other keys had 51 to 55 ms while a leader was stopped for 40 ms of every 100.
+In `gray-failures`, other keys had 51 to 55 ms while a leader was stopped for 40 ms of every 100. Such a node [now gives way](../stopping-nodes.md).
 The large message's 0.4 s stays too.
 
 ## Cost

@@ -1,5 +1,6 @@
 package dev.braid.broker.health;
 
+import dev.braid.broker.cluster.Condition;
 import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -50,7 +51,11 @@ public final class NetworkProbe {
   /** Up to this many times a peer's load is much the same load. */
   private static final int SIMILAR_LOAD = 2;
 
+  /** A node with this share of late timers is stopped for a fifth of the time, or more. */
+  private static final int STOPPING_PERCENT = 15;
+
   private final NodeContext node;
+  private final LateTimers lateTimers;
   private final InboundLoad inboundLoad;
   private final Map<Integer, PeerProbe> probes = new TreeMap<>();
   private long activeUntil = Long.MIN_VALUE;
@@ -62,6 +67,7 @@ public final class NetworkProbe {
   public NetworkProbe(NodeContext node, InboundLoad inboundLoad) {
     this.inboundLoad = inboundLoad;
     this.node = node;
+    this.lateTimers = new LateTimers(node.loop());
   }
 
   /**
@@ -76,6 +82,7 @@ public final class NetworkProbe {
       wake();
     }
     led = ledLogs;
+    lateTimers.sampleUntil(activeUntil);
 
     List<Integer> chosen = peers.distinct().filter(this::isUp).limit(MAX_PEERS).toList();
     for (int peer : List.copyOf(probes.keySet())) {
@@ -114,19 +121,28 @@ public final class NetworkProbe {
   }
 
   /** What this node's echoes say of it. */
-  public PeerMessage.Condition condition(int delayMillis) {
-    return new PeerMessage.Condition(
+  public Condition condition(int delayMillis) {
+    return new Condition(
         inboundLoad.isSwamping(),
         node.stalls().recentNanos(),
         least(PeerProbe::usualNanos),
         inboundLoad.appendBytes(),
-        delayMillis);
+        delayMillis,
+        lateTimers.percent());
+  }
+
+  /** Whether its loop is often stopped and no peer's is, though one has much the same load. */
+  public boolean keepsStopping() {
+    int percent = lateTimers.percent();
+    return percent >= STOPPING_PERCENT
+        && conditions().allMatch(peer -> 4 * peer.latePercent() < percent)
+        && conditions().anyMatch(this::copesWithASimilarLoad);
   }
 
   /** The least delay of its peers' logs, as of their last echoes; or 0. */
   public int peersDelayMillis() {
     int millis = (int) least(it -> it.condition().delayMillis());
-    return millis == PeerMessage.Condition.NO_LOGS ? 0 : millis;
+    return millis == Condition.NO_LOGS ? 0 : millis;
   }
 
   /** Whether its quickest echoes take twice as long as a peer's quickest, and enough to matter. */
@@ -145,14 +161,15 @@ public final class NetworkProbe {
 
   /** A load that a peer is coping with does not explain late echoes, however suddenly it came. */
   private boolean isFloodedByItsLogs() {
-    return inboundLoad.isSwamping()
-        && probes.values().stream()
-            .filter(PeerProbe::hasEchoedLately)
-            .map(PeerProbe::condition)
-            .noneMatch(
-                peer ->
-                    !peer.swamped()
-                        && inboundLoad.appendBytes() < SIMILAR_LOAD * peer.appendBytes());
+    return inboundLoad.isSwamping() && conditions().noneMatch(this::copesWithASimilarLoad);
+  }
+
+  private boolean copesWithASimilarLoad(Condition peer) {
+    return !peer.swamped() && inboundLoad.appendBytes() < SIMILAR_LOAD * peer.appendBytes();
+  }
+
+  private Stream<Condition> conditions() {
+    return probes.values().stream().filter(PeerProbe::hasEchoedLately).map(PeerProbe::condition);
   }
 
   private boolean isUp(int peer) {

@@ -1,5 +1,6 @@
 package dev.braid.broker.health;
 
+import dev.braid.broker.cluster.Condition;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.codec.MalformedException;
@@ -45,7 +46,7 @@ final class PeerProbe implements Connection.Listener {
   private final long[] tripNanos = new long[USUAL_ECHOES];
   private long echoes;
   private long usualNanos;
-  private PeerMessage.Condition condition = new PeerMessage.Condition(false, 0, 0, 0, 0);
+  private Condition condition = new Condition(false, 0, 0, 0, 0, 0);
   private Connection connection;
   private boolean welcomed;
   private boolean waiting;
@@ -165,7 +166,7 @@ final class PeerProbe implements Connection.Listener {
   }
 
   /** As of its last echo. */
-  PeerMessage.Condition condition() {
+  Condition condition() {
     return condition;
   }
 

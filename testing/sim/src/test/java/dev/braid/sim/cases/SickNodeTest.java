@@ -72,6 +72,44 @@ class SickNodeTest {
     assertThat(shop.marks("seal.relief")).isZero();
   }
 
+  @ParameterizedTest(name = "{0} ms after a tick")
+  @ValueSource(ints = {5, 35})
+  void oneThatIsStoppedForFortyMillisecondsOfEveryHundredGivesWay(int phaseMillis) {
+    open(6);
+    Traffic everyone = shop.everyone().at(1_200);
+    shop.run(2 + phaseMillis / 1e3);
+
+    keepStopping(List.of(victim), 4);
+    long since = shop.world.now();
+    keepStopping(List.of(victim), 4);
+
+    assertThat(victim.leads(log)).isFalse();
+    shop.close();
+    assertThat(everyone.acknowledgements().since(since).worstSecondP99()).isLessThan(20);
+  }
+
+  @Test
+  void nodesThatAreAllStoppedAsOftenKeepTheirLogs() {
+    open(6);
+    shop.everyone().at(1_200);
+    shop.run(2);
+
+    keepStopping(shop.cluster.nodes(), 8);
+    shop.run(3);
+
+    shop.close();
+    assertThat(shop.marks("log.gave_way")).isZero();
+  }
+
+  private void keepStopping(List<SimNode> nodes, int seconds) {
+    for (int i = 0; i < 10 * seconds; i++) {
+      nodes.forEach(node -> node.machine().pause());
+      shop.run(0.04);
+      nodes.forEach(node -> node.machine().resume());
+      shop.run(0.06);
+    }
+  }
+
   /** The weakest machines fill first in a surge. Their followers have no room for second logs. */
   @Test
   void aQueueThatHasJustBuiltOnOneOfManyNodesChangesNoLeader() {

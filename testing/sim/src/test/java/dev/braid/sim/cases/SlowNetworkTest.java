@@ -1,6 +1,7 @@
 package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
 import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static dev.braid.sim.cases.Shop.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -131,14 +132,32 @@ class SlowNetworkTest {
     assertThat(shop.marks("log.gave_way")).isZero();
   }
 
-  /** A busy machine looks from outside just like a slow network. */
+  /** A busy machine looks from outside just like a slow network. Only this one has any load. */
   @Test
   void aNodeThatKeepsStallingIsNotTakenForASlowNetwork() {
+    shop.startingLanes.stream()
+        .filter(lane -> victim.leads(lane.log()))
+        .forEach(lane -> startTraffic(lane, shop.producers));
+    shop.run(2);
     assertStallsElectNobody(List.of(victim));
+  }
+
+  /** After a slow network, it would have its logs back in 4 s. */
+  @Test
+  void oneThatKeepsStallingUnderTheSameLoadAsItsPeersIsTakenForASlowMachine() {
+    startTraffic(shop.producers);
+    long began = shop.world.now();
+    keepStalling(List.of(victim));
+    shop.run(20);
+
+    assertThat(shop.startingLanes).noneMatch(lane -> victim.leads(lane.log()));
+    shop.close();
+    shop.startingLanes.forEach(lane -> assertQuiet(lane, began + 10 * SECOND));
   }
 
   @Test
   void norIsOneWhosePeersKeepStalling() {
+    startTraffic(shop.producers);
     assertStallsElectNobody(shop.cluster.nodes().stream().filter(it -> it != victim).toList());
   }
 
@@ -208,23 +227,28 @@ class SlowNetworkTest {
   }
 
   private void assertStallsElectNobody(List<SimNode> nodes) {
-    startTraffic(shop.producers);
     long elections = shop.marks("log.elected");
+    keepStalling(nodes);
+    shop.close();
+    assertThat(shop.marks("log.elected")).isEqualTo(elections);
+  }
+
+  private void keepStalling(List<SimNode> nodes) {
     for (int i = 0; i < 100; i++) {
       nodes.forEach(node -> node.machine().pause());
       shop.world.runFor(shop.world.dice().between(50 * MILLISECOND, 300 * MILLISECOND));
       nodes.forEach(node -> node.machine().resume());
       shop.world.runFor(shop.world.dice().between(MILLISECOND, 150 * MILLISECOND));
     }
-    shop.close();
-    assertThat(shop.marks("log.elected")).isEqualTo(elections);
   }
 
   private void startTraffic(List<SimProducer> producers) {
-    for (LaneInfo lane : shop.startingLanes) {
-      traffic.put(lane, shop.merchants(Shop.keysIn(lane.range(), 10)).from(producers).at(30));
-    }
+    shop.startingLanes.forEach(lane -> startTraffic(lane, producers));
     shop.run(2);
+  }
+
+  private void startTraffic(LaneInfo lane, List<SimProducer> producers) {
+    traffic.put(lane, shop.merchants(Shop.keysIn(lane.range(), 10)).from(producers).at(30));
   }
 
   private void impair(SimNode node, Trouble trouble) {
