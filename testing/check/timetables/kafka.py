@@ -11,6 +11,7 @@ from sandbox import LANES, SELLERS
 from timetables import timetable
 
 PORT = 10400
+LIBRDKAFKA_TIMEOUTS = "socket.timeout.ms=1000", "api.version.request.timeout.ms=1000"
 
 
 def settings(s, *more):
@@ -25,7 +26,7 @@ def start_java(s, rate):
 
 def start_kcat(s):
     kcat = Path(__file__).parent.with_name("kcat_sender.py")
-    s.produce("pay", "uniform", 60, sys.executable, kcat, "pay", *settings(s, "socket.timeout.ms=1000", "api.version.request.timeout.ms=1000"))
+    s.produce("pay", "uniform", 60, sys.executable, kcat, "pay", *settings(s, *LIBRDKAFKA_TIMEOUTS))
 
 
 def gateway_of(program):
@@ -41,8 +42,20 @@ def kafka(s):
     """Kafka's Java producer and kcat send, both idempotent, while their gateways are frozen and killed at seals."""
     start_java(s, 60)
     start_kcat(s)
+    fail_gateways_of(s, "java", "kcat")
+
+
+@timetable(nodes=3, settings={"kafka": "on"})
+def kafka_python(s):
+    """The same faults, for Python's idempotent producer."""
+    sender = Path(__file__).parent.with_name("confluent_sender.py")
+    s.produce("pay", "outside", 60, "/usr/bin/python3", sender, "pay", *settings(s, *LIBRDKAFKA_TIMEOUTS))
+    fail_gateways_of(s, "python3")
+
+
+def fail_gateways_of(s, *programs):
     sleep(2)
-    for program in "java", "kcat":
+    for program in programs:
         for way, kind in (s.pause, "SPLIT"), (s.kill, "MERGE"), (s.pause, "MERGE"), (s.kill, "SPLIT"):
             gateway = gateway_of(program)
             s.await_seal(kind)
@@ -53,7 +66,7 @@ def kafka(s):
 
 @timetable(nodes=3, settings={"kafka": "on"})
 def kafka_cut(s):
-    """The same two producers, while their gateways are cut off from the other nodes, and not from them."""
+    """The Java producer and kcat, while their gateways are cut off from the other nodes, and not from them."""
     start_java(s, 60)
     start_kcat(s)
     sleep(2)

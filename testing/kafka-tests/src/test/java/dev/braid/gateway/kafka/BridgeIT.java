@@ -33,6 +33,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -87,6 +88,25 @@ class BridgeIT {
       cluster.admin.mergeLanes(cluster.openLanes(topic).stream().map(LaneInfo::id).toList());
       bridge = next;
     }
+    finishLoad();
+    assertFirstCopiesAreWhatIsStored();
+  }
+
+  @Tag("slow")
+  @Test
+  void soTheyDoWhenTheNodeIsKilled() throws Exception {
+    createInKafka(Map.of());
+    startBridge();
+    startBridge();
+    Thread.ofPlatform().daemon().start(load);
+    sendToEachOrder();
+    awaitCopyOfAllSoFar();
+    kafka.process.signal("STOP");
+    sendToEachOrder();
+    cluster.admin.splitLane(cluster.openLanes(topic).getFirst().id(), 3);
+    cluster.processes.node(1).kill();
+    kafka.process.signal("CONT");
+    cluster.processes.start();
     finishLoad();
     assertFirstCopiesAreWhatIsStored();
   }
