@@ -119,3 +119,7 @@ Twelve Java and sixteen Python producers sent 30,000 records through four freeze
 | `kafka_sale` | with the first read-back; without it | It failed with a wait of 26 s and 17 lanes left open; then it passed. Builds shared its cores, more so in the first run |
 | `kafka_sale` | with searches that outlive their connections | It passed, on four cores. The longest wait was 0.45 s, so no request timed out |
 | `kafka` | the same | **It failed:** [kcat waited up to 13 s](bugs/frozen-kafka-gateway.md). All 118,245 messages were stored once, and in order |
+| `kafka_python` | with [early answers](bugs/kafka-batch-over-quota.md), and [gaps that keep their sequences](bugs/renumbered-behind-a-timeout.md) | **It failed:** [sends waited up to 10.7 s](bugs/frozen-kafka-gateway.md), on three cores. All 86,538 messages were stored once, and in order |
+| `kafka_sale` | the same | It passed, with 36,730 messages |
+
+After those two changes the matrix passed for Java 3.6.2, 3.9.1, 4.0.0 and 4.4.0, librdkafka 2.0.2, 2.3.0, 2.11.1 and 2.14.1, and Debian's Python client. The other 25 versions were not run again.

@@ -14,6 +14,9 @@ Those waits were not traced. They seem to be kcat's way back to a node, and not 
 On fe41a500, at a load of about 80 on 32 cores, 2,072 sends waited over 5 s. One of kcat's waited 33.6 s, across two freezes and a kill, with 12.1 s of stalls. It was stored only at the end, though every node was up for 4 to 7 s after each fault.
 kcat's log shows one Produce timeout in that time, at the frozen node, and no node logged a failed search. The cause was not found.
 
+In `kafka_python`, on three cores, 535 sends waited over 5 s, and up to 10.7 s, around one of two freezes. The machine stalled for nearly 4 s, and a request timed out just before the freeze.
+The client then met timeouts for its batch, its metadata and its new connection, all at the frozen node.
+
 ## Cause
 
 A Kafka client leaves a silent node only at its own timeouts, and may meet several in turn. kcat's log shows 1.5 s for its batch, and then 1 s for its metadata, which it had asked of the same node.
