@@ -18,6 +18,7 @@ A client cannot tell such a log from a node that is behind, but the log's leader
 The leader then answers as for a retired lane, with the open lanes. So it does if the ID has since been given to a lane of another range. A producer already doubted a term after 32 questions.
 
 A producer must still be restarted if its topic was lost for good, or a whole log with all of its nodes.
+By reading, if the ID's new lane is narrower and already sealed, sends within it wait until one outside it has been refused.
 
 ## Cost
 

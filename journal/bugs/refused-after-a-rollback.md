@@ -20,7 +20,10 @@ The controller takes a directory back only from a disk that it has admitted, or 
 
 ## Why it is open
 
-To believe one such node would undo a restore that was meant, which [was a loss](node-newer-than-the-backup.md). A command could tell the two apart. None was built.
+To believe one such node would undo a restore that was meant, which [was a loss](node-newer-than-the-backup.md).
+
+A trial believed every node. The first case then passed, so an operator's command could mend it. The second still failed: that node has run in the controller's history, and its old replicas have the same IDs as its new ones, so none is set aside.
+By reading, a merge could also list a log that only the lone node has, which could never reopen. No command was built.
 
 ## Test
 

@@ -16,6 +16,7 @@ A topic has no owner if an earlier release created it, or an administrator of `*
 ## Why it is open
 
 No fix was built. To count all such topics as one owner's would stop the payments topic along with the others.
+To give less to each topic once two others are large would leave more beside many. But a node cannot tell the third that fills the disks from a payments topic that is still growing, which would then get a ninth of the free space in place of eight ninths.
 A [quota of stored bytes](../../docs/security.md#quotas) on those who produce to them bounds them, and so does a limit on each topic's size.
 
 ## Test

@@ -23,21 +23,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A split is lost with two disks, and clients that knew its children run on. */
 class ClientOfALostHistoryTest {
   private final SimCluster cluster = SimCluster.launch(World.scripted(), 3, 1, Tuning.DEFAULT);
-  private Rollback rollback;
-  private SimGroup group;
 
   @BeforeEach
-  void splitAfterTheSnapshots() {
+  void createATopic() {
     cluster.awaitWhole();
     cluster.admin().createTopic("orders", 3, TopicSettings.DEFAULT.withSplitting(false));
-    group = cluster.group("orders", "ledger");
-    cluster.worker(group);
-    rollback = new Rollback(cluster);
-    split(2);
   }
 
   @Test
   void aProducerThatRanOnLeavesALaneThatWasLost() {
+    Rollback rollback = new Rollback(cluster);
+    split(2);
     SimProducer producer = cluster.producer("orders");
 
     rollback.goBack();
@@ -46,9 +42,13 @@ class ClientOfALostHistoryTest {
     cluster.await("it is saved", producer.send("merchant", "order")::isSaved);
   }
 
-  @ParameterizedTest(name = "it is named: {0}; the children's IDs are given again: {1}")
+  @ParameterizedTest(name = "it is named: {0}; the lost IDs are given again: {1}")
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
   void everyKeyReachesAWorkerThatRanOn(boolean named, boolean reused) {
+    SimGroup group = cluster.group("orders", "ledger");
+    cluster.worker(group);
+    Rollback rollback = new Rollback(cluster);
+    split(2);
     SimProducer producer = cluster.producer("orders");
     SimOutbox outbox = cluster.outbox("orders", "payments");
     outbox.startCopy(ProducerOptions.DEFAULT);
@@ -71,5 +71,6 @@ class ClientOfALostHistoryTest {
 
   private void split(int children) {
     cluster.admin().split(cluster.admin().laneOf("orders", "merchant", "order").id(), children);
+    cluster.world().runFor(SECOND); // Every node's map then has the children.
   }
 }
