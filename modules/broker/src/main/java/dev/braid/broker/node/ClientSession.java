@@ -1,0 +1,184 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.FrameCounts;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.relay.Relays;
+import dev.braid.broker.relay.Tunnel;
+import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.AppendsReader;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import java.util.List;
+import java.util.Optional;
+
+/** A client's connection, after its hello. Each request is authorized before it is dispatched. */
+final class ClientSession implements Session.Stage, Client {
+  private final Session session;
+  private final NodeContext node;
+  private final Dispatcher dispatcher;
+  private final Connection connection;
+
+  /** The newest that the client may send, and that it is sent. */
+  final int format;
+
+  /** Null unless its worker's requests are for another node. */
+  private Tunnel tunnel;
+
+  /** The first status, which names the one worker and group that it speaks for; or null. */
+  Request.Status joined;
+
+  private long receivingUntil = Long.MIN_VALUE;
+  private long lastSplit;
+
+  /** They wait for the next answer, and share its packet. */
+  private List<byte[]> news = List.of();
+
+  ClientSession(Session session, int format) {
+    this.session = session;
+    this.node = session.node;
+    this.dispatcher = session.dispatcher;
+    this.connection = session.connection;
+    this.format = format;
+  }
+
+  long id() {
+    return session.id;
+  }
+
+  String principal() {
+    return session.authorizer.principal();
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    onRequest(
+        FrameCounts.fromClient(node.marks(), Request.CODEC.decode(ByteSlice.of(frame), format)));
+  }
+
+  @Override
+  public void onClosed() {
+    if (tunnel != null) {
+      tunnel.close();
+    }
+    dispatcher.onClosed(this);
+  }
+
+  /** A client's probe is behind its slow request, so it must be told that this is on its way. */
+  @Override
+  public void onReceiving() {
+    if (isWritable()) {
+      send(new Reply.Receiving());
+    }
+  }
+
+  private void onRequest(Request request) {
+    Optional<Problem> problem = session.authorizer.check(request);
+    if (problem.isPresent()) {
+      refuse(unwrap(request), problem.get());
+    } else if (tunnel != null) {
+      tunnel.forward(request);
+    } else {
+      if (lastSplit != dispatcher.splits().latest()) {
+        drawNews(request);
+      }
+      dispatcher.onRequest(this, request);
+    }
+  }
+
+  /** An append that was allowed shows the topic, and the right to know its lanes. */
+  private void drawNews(Request request) {
+    if (unwrap(request) instanceof Request.Appends appends) {
+      AppendsReader first = appends.first();
+      news = dispatcher.splits().drawFor(first.topic(), first.lane(), lastSplit);
+      lastSplit = dispatcher.splits().latest();
+    }
+  }
+
+  private static Request unwrap(Request request) {
+    return request instanceof Request.Relay it ? Request.CODEC.decode(it.request()) : request;
+  }
+
+  Caller callerOf(Request.Call call) {
+    return new Caller(connection, session.authorizer, call.id(), format);
+  }
+
+  void openTunnel(Relays relays, int to) {
+    Optional<NodeStatus> target = node.metadata().node(to).filter(_ -> to != node.id());
+    if (target.isPresent()) {
+      tunnel = relays.openTunnel(connection, principal(), format, target.get().info());
+    } else {
+      session.end(Problem.Code.UNAVAILABLE, "this node has no route to node " + to);
+    }
+  }
+
+  /** A refusal tells a producer that nothing was written, which a goodbye would leave in doubt. */
+  private void refuse(Request request, Problem problem) {
+    switch (request) {
+      case Request.Appends appends when !session.authorizer.isFlooding() ->
+          appends.refuseEach(session.authorizer.refusalFor(problem), this::send);
+      case Request.Call call when !session.authorizer.isFlooding() ->
+          send(new Reply.Answer(call.id(), new Result.Failed(problem)));
+      default -> session.end(problem.code(), problem.message());
+    }
+  }
+
+  @Override
+  public void send(Reply reply) {
+    if (reply instanceof Reply.Deliver) {
+      beforeSending(Reply.Deliver.class);
+      connection.sendInPlace(Reply.CODEC.written(reply, format)); // A page never changes.
+    } else {
+      sendFrame(Reply.CODEC.encode(reply, format));
+    }
+  }
+
+  @Override
+  public void sendLast(Reply reply) {
+    beforeSending(reply.getClass());
+    connection.sendLast(Reply.CODEC.encode(reply, format));
+  }
+
+  void sendFrame(byte[] frame) {
+    beforeSending(Reply.CODEC.kindOf(frame));
+    connection.send(frame);
+  }
+
+  private void beforeSending(Class<?> kind) {
+    if (!news.isEmpty()) {
+      List<byte[]> first = news;
+      news = List.of();
+      first.forEach(this::sendFrame);
+    }
+    FrameCounts.toClient(node.marks(), kind);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return session.isOpen() && connection.isWritable();
+  }
+
+  @Override
+  public void runInTurn(Runnable work) {
+    connection.runInTurn(work);
+  }
+
+  void onWorkerReceiving() {
+    receivingUntil = node.nanos() + Clock.SECOND;
+  }
+
+  @Override
+  public boolean isReceiving() {
+    return session.isOpen() && node.nanos() < receivingUntil;
+  }
+
+  @Override
+  public boolean isOpen() {
+    return session.isOpen();
+  }
+}
