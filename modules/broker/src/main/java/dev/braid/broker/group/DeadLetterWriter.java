@@ -67,7 +67,7 @@ final class DeadLetterWriter {
                   limit,
                   delivery.sinceMillis),
               pages ->
-                  pages.ifPresentOrElse(it -> append(parked, it.first(), limit), this::retryLater));
+                  pages.found().ifPresentOrElse(it -> append(parked, it.first(), limit), this::retryLater));
     }
   }
 

@@ -140,7 +140,7 @@ final class ReplaySender extends SliceSender {
           .read(
               delivery.lane,
               PageRequest.onePage(delivery.lane.id(), range, handled, end, delivery.sinceMillis),
-              pages -> onScanned(pages.map(Pages::first), end));
+              pages -> onScanned(pages.found().map(Pages::first), end));
     }
   }
 

@@ -40,7 +40,9 @@ public final class StretchReader {
           .read(
               lane,
               request,
-              pages -> done.accept(pages.map(it -> send(read, it)).orElseGet(() -> failure(read))));
+              pages ->
+                  done.accept(
+                      pages.found().map(it -> send(read, it)).orElseGet(() -> failure(read))));
     }
   }
 

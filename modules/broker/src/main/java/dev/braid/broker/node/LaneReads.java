@@ -4,6 +4,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.storage.PageReader;
 import dev.braid.broker.storage.PageRequest;
+import dev.braid.broker.storage.ReadResult;
 import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
@@ -28,9 +29,6 @@ final class LaneReads {
 
   /** While more searches than this are under way, each makes only one read. */
   private static final int LONG_SEARCHES = 2;
-
-  private static final Result DAMAGED =
-      Result.Failed.of(Problem.Code.UNAVAILABLE, "a damaged file is being repaired");
 
   private final LeaderContext context;
   private final PageReader reader;
@@ -83,10 +81,23 @@ final class LaneReads {
       reader.read(
           lane,
           PageRequest.onePage(lane.id(), range, from, to, 0),
-          pages ->
-              done.accept(
-                  pages.<Result>map(it -> new Result.Messages(it.first())).orElse(DAMAGED)));
+          pages -> onRead(lane, pages, it -> done.accept(new Result.Messages(it.first())), done));
     }
+  }
+
+  private static <T> void onRead(
+      Lane lane, ReadResult<T> read, Consumer<T> found, Consumer<Result> failed) {
+    switch (read) {
+      case ReadResult.Found<T>(T value) -> found.accept(value);
+      case ReadResult.Retry<T> _ -> failed.accept(changedMeanwhile(lane));
+      case ReadResult.Damaged<T> _ ->
+          failed.accept(
+              Result.Failed.of(Problem.Code.UNAVAILABLE, "a damaged file is being repaired"));
+    }
+  }
+
+  private static Result changedMeanwhile(Lane lane) {
+    return Result.Failed.of(Problem.Code.UNAVAILABLE, "lane " + lane.id() + " changed meanwhile");
   }
 
   private void search(Lane lane, Operation.SearchLane search, Consumer<Result> done) {
@@ -185,11 +196,9 @@ final class LaneReads {
           logMillis,
           offset -> {
             if (!isCurrent(lane) || lane.index().start() != start) {
-              failed.accept(
-                  Result.Failed.of(
-                      Problem.Code.UNAVAILABLE, "lane " + lane.id() + " changed meanwhile"));
+              failed.accept(changedMeanwhile(lane));
             } else {
-              offset.ifPresentOrElse(found::accept, () -> failed.accept(DAMAGED));
+              onRead(lane, offset, found::accept, failed);
             }
           });
     }

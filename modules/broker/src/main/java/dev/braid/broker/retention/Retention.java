@@ -106,7 +106,8 @@ final class Retention {
     reader.findRun(
         lane,
         mayDrop.negate(),
-        next -> {
+        read -> {
+          Optional<Run.Summary> next = read.found();
           if (next.isPresent() && !context.isOver()) {
             propose(new Command.Trim(lane.id(), next.get().firstOffset(), next, version));
           } else {

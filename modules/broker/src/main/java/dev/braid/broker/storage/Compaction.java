@@ -120,8 +120,8 @@ final class Compaction {
         result -> {
           if (archive.isStopped()) {
             return;
-          } else if (result.isPresent()) {
-            then.accept(result.get());
+          } else if (result instanceof ReadResult.Found<T>(T value)) {
+            then.accept(value);
           } else {
             folder.delete(LOG_DRAFT);
             done.accept(false);

@@ -212,10 +212,10 @@ public final class Compactor {
         rows -> {
           examining = false;
           Usage usage = usages.get(segment);
-          if (usage != null && rows.isEmpty()) {
-            onUnreadable(segment, usage);
-          } else if (usage != null) {
-            measure(segment, usage, rows.get());
+          if (usage != null) {
+            rows.found()
+                .ifPresentOrElse(
+                    it -> measure(segment, usage, it), () -> onUnreadable(segment, usage));
           }
           examineNext();
         });

@@ -15,10 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/**
- * Reads a replica's lanes: the live tail from memory, and the rest from disk, off the loop. A read
- * of the disk calls back with nothing if a file is damaged, or has just been compacted.
- */
+/** Reads a replica's lanes: the live tail from memory, and the rest from disk, off the loop. */
 public final class PageReader {
   /** How many index items one page may look at on the loop. */
   private static final int MEMORY_ITEMS = 8 * Run.BLOCK_ITEMS;
@@ -51,16 +48,16 @@ public final class PageReader {
   }
 
   /** Reads at least one offset. */
-  public void read(Lane lane, PageRequest request, Consumer<Optional<Pages>> done) {
+  public void read(Lane lane, PageRequest request, Consumer<ReadResult<Pages>> done) {
     long from = request.from();
     if (request.sinceMillis() == PageRequest.SKIP_ALL) {
       Page empty = new Page(lane.id(), from, request.limit(), new byte[0]);
       done.accept(
-          Optional.of(
+          new ReadResult.Found<>(
               new Pages(
                   empty.to(), 0, Collections.nCopies(request.ranges().size(), List.of(empty)))));
     } else if (isInMemory(lane, from)) {
-      done.accept(Optional.of(fromMemory(lane, request, from)));
+      done.accept(new ReadResult.Found<>(fromMemory(lane, request, from)));
     } else {
       long to = firstCached(lane, from, Math.min(request.limit(), from + Stretch.MOST_ITEMS));
       Function<Files, StoredRun> search = searchFor(lane, from);
@@ -79,12 +76,12 @@ public final class PageReader {
 
   /** Finds the first run that passes a test. One must, and then so must every later one. */
   public void findRun(
-      Lane lane, Predicate<Run.Summary> test, Consumer<Optional<Run.Summary>> done) {
+      Lane lane, Predicate<Run.Summary> test, Consumer<ReadResult<Run.Summary>> done) {
     SegmentReads.run(replica, search(lane, test).orElseThrow().andThen(StoredRun::summary), done);
   }
 
   /** Finds the offset of the first message that is no older than a time. */
-  public void findTime(Lane lane, long millis, Consumer<Optional<Long>> done) {
+  public void findTime(Lane lane, long millis, Consumer<ReadResult<Long>> done) {
     Optional<Function<Files, StoredRun>> search = search(lane, run -> run.lastMillis() >= millis);
     Function<StoredRun, Long> scan =
         run -> new Scan(run, run.summary().firstOffset(), Long.MAX_VALUE).firstSince(millis);
@@ -93,7 +90,7 @@ public final class PageReader {
 
   /** Counts a range's messages from an offset on, for at least one offset. */
   void count(
-      Lane lane, Range range, long from, long limit, Consumer<Optional<RangeCount.Tally>> done) {
+      Lane lane, Range range, long from, long limit, Consumer<ReadResult<RangeCount.Tally>> done) {
     long to = Math.min(limit, from + Stretch.MOST_ITEMS);
     SegmentReads.run(
         replica, searchFor(lane, from).andThen(run -> new Scan(run, from, to).count(range)), done);
@@ -136,6 +133,6 @@ public final class PageReader {
     SegmentReads.run(
         replica,
         files -> scans.stream().flatMapToLong(scan -> scan.apply(files).positions()).toArray(),
-        positions -> done.accept(positions.orElse(new long[0])));
+        positions -> done.accept(positions.found().orElse(new long[0])));
   }
 }

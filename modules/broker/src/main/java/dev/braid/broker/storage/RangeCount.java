@@ -50,7 +50,8 @@ public final class RangeCount {
         pass.to,
         limit,
         read -> {
-          read.ifPresent(it -> pass = new Tally(pass.from, it.to, pass.messages + it.messages));
+          read.found()
+              .ifPresent(it -> pass = new Tally(pass.from, it.to, pass.messages + it.messages));
           last = pass.to >= limit ? pass : last;
           done.run();
         });

@@ -53,8 +53,8 @@ public final class RunCache {
           run -> run.endOffset() > offset,
           run -> {
             searching = false;
-            run.ifPresent(runs::add);
-            run.ifPresent(_ -> onFound.run());
+            run.found().ifPresent(runs::add);
+            run.found().ifPresent(_ -> onFound.run());
           });
     }
     return found;

@@ -3,7 +3,6 @@ package dev.braid.broker.storage;
 import dev.braid.broker.lane.UnreadableException;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.port.Files;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -13,8 +12,8 @@ final class SegmentReads {
 
   private SegmentReads() {}
 
-  /** Calls back with nothing if the task throws {@link UnreadableException}. */
-  static <T> void run(Replica replica, Function<Files, T> task, Consumer<Optional<T>> done) {
+  /** The task returns a value, or throws {@link UnreadableException}. */
+  static <T> void run(Replica replica, Function<Files, T> task, Consumer<ReadResult<T>> done) {
     replica.read(
         files -> {
           try {
@@ -23,11 +22,17 @@ final class SegmentReads {
             return new Outcome<T>(null, failure);
           }
         },
-        outcome -> {
-          if (outcome.failure != null) {
-            replica.reportDamage(outcome.failure.segment, outcome.failure.file);
-          }
-          done.accept(Optional.ofNullable(outcome.result));
-        });
+        outcome -> done.accept(judge(replica, outcome)));
+  }
+
+  private static <T> ReadResult<T> judge(Replica replica, Outcome<T> outcome) {
+    UnreadableException failure = outcome.failure;
+    if (failure == null) {
+      return new ReadResult.Found<>(outcome.result);
+    } else if (!replica.isOpen() || !replica.archive().uses(failure.segment, failure.file)) {
+      return new ReadResult.Retry<>();
+    }
+    replica.reportDamage(failure.segment, failure.file);
+    return new ReadResult.Damaged<>();
   }
 }

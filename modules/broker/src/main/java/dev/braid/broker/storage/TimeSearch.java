@@ -35,7 +35,7 @@ public final class TimeSearch {
           millis,
           offset -> {
             searching = false;
-            found = offset.orElse(UNKNOWN);
+            found = offset.found().orElse(UNKNOWN);
           });
     }
     return from;
