@@ -18,7 +18,17 @@ import java.util.Optional;
  * {@linkplain SharedScan shared scan} of slices, by the {@link StretchReader} of the replica whose
  * turn it is. Several are under way at once, and workers put their pages back in order.
  */
-final class BacklogReader {
+final class BacklogReader implements BacklogThrottle.Reader {
+  interface Owner {
+    List<SliceSender> senders();
+
+    /** The offset up to which slices are sent. */
+    long limit();
+
+    /** A read has ended, so more may be sent. */
+    void pump();
+  }
+
   /**
    * A slice that is no further behind has only just slipped out of memory. The leader reads for it,
    * and it waits for no backlog.
@@ -31,7 +41,8 @@ final class BacklogReader {
       PeerMessage.ReadFor message, List<SliceSender> senders, int node, long askedAt) {}
 
   private final LeaderContext context;
-  private final LaneDelivery delivery;
+  private final GroupLane groupLane;
+  private final Owner owner;
   private final StretchReader stretchReader;
   private final BacklogThrottle throttle;
   private final ReadSources sources;
@@ -40,11 +51,13 @@ final class BacklogReader {
 
   BacklogReader(
       LeaderContext context,
-      LaneDelivery delivery,
+      GroupLane groupLane,
+      Owner owner,
       StretchReader stretchReader,
       BacklogThrottle throttle) {
     this.context = context;
-    this.delivery = delivery;
+    this.groupLane = groupLane;
+    this.owner = owner;
     this.stretchReader = stretchReader;
     this.throttle = throttle;
     this.sources = new ReadSources(context);
@@ -63,35 +76,37 @@ final class BacklogReader {
   /** It keeps only the runs that some slice is in the middle of. */
   private RunCache runs() {
     if (runs == null) {
-      runs = new RunCache(delivery.reader(), delivery.lane, this::onRunFound);
+      runs = new RunCache(groupLane.reader, groupLane.lane, this::onRunFound);
     }
-    long owedFrom = delivery.start.offset();
+    long owedFrom = groupLane.start.offset();
     runs.retainOnly(
         run ->
             run.contains(owedFrom)
-                || delivery.senders().stream()
+                || owner.senders().stream()
                     .anyMatch(it -> run.contains(it.sent()) || run.contains(it.handled())));
     return runs;
   }
 
   private void onRunFound() {
-    if (!context.isOver() && delivery.senders().stream().anyMatch(it -> !it.isReplaced())) {
-      delivery.pump();
+    if (!context.isOver() && owner.senders().stream().anyMatch(it -> !it.isReplaced())) {
+      owner.pump();
     }
   }
 
-  boolean isNearlyLive() {
+  @Override
+  public boolean isNearlyLive() {
     return reads.isEmpty()
-        && delivery.senders().stream().filter(SliceSender::needsDisk).noneMatch(this::isOld);
+        && owner.senders().stream().filter(SliceSender::needsDisk).noneMatch(this::isOld);
   }
 
   private boolean isOld(SliceSender sender) {
-    return context.logMillis() - delivery.lane.index().millisAt(sender.sent()) > NEARLY_LIVE_MILLIS;
+    return context.logMillis() - groupLane.lane.index().millisAt(sender.sent())
+        > NEARLY_LIVE_MILLIS;
   }
 
-  /** Takes one step, if any can be taken. */
-  boolean advance() {
-    List<SliceSender> behind = delivery.senders().stream().filter(SliceSender::needsDisk).toList();
+  @Override
+  public boolean advance() {
+    List<SliceSender> behind = owner.senders().stream().filter(SliceSender::needsDisk).toList();
     if (behind.isEmpty()) {
       return false;
     }
@@ -104,7 +119,7 @@ final class BacklogReader {
       List<SliceSender> next = shared.hindmost();
       if (next.stream().allMatch(SliceSender::hasRoom)
           ? next.stream().noneMatch(SliceSender::isBeingAnnounced)
-              && read(next, Math.min(shared.nextLevel(), delivery.limit()))
+              && read(next, Math.min(shared.nextLevel(), owner.limit()))
           : shared.part(sharedScans.size(), context.nanos())) {
         return true;
       }
@@ -114,7 +129,7 @@ final class BacklogReader {
 
   private boolean read(List<SliceSender> scan, long limit) {
     long from = scan.getFirst().sent();
-    long owedFrom = delivery.start.offset();
+    long owedFrom = groupLane.start.offset();
     if (from < owedFrom) {
       // The group starts at a later time, so there is nothing to read before that.
       List<SliceSender> senders = inRangeOrder(scan);
@@ -149,7 +164,10 @@ final class BacklogReader {
     List<SliceSender> senders = inRangeOrder(scan);
     senders.forEach(sender -> sender.onAsked(to, sender.share.bytesPerOffset(stretch)));
     begin(
-        message(senders, from, to, delivery.sinceMillis, bytes), senders, node, stretch.runBytes());
+        message(senders, from, to, groupLane.sinceMillis, bytes),
+        senders,
+        node,
+        stretch.runBytes());
     return true;
   }
 
@@ -161,7 +179,7 @@ final class BacklogReader {
     reads.put(message.id(), new Read(message, senders, node, context.nanos()));
     throttle.onReadBegun(message.id(), bytes);
     if (node == context.node().id()) {
-      stretchReader.readAndSend(delivery.lane, message, this::onWasRead);
+      stretchReader.readAndSend(groupLane.lane, message, this::onWasRead);
     } else {
       context.node().peers().send(node, message);
     }
@@ -171,10 +189,10 @@ final class BacklogReader {
       List<SliceSender> senders, long from, long to, long sinceMillis, int bytes) {
     return new PeerMessage.ReadFor(
         context.node().host().random().nextLong(), // Not a count, which another term would repeat.
-        delivery.group,
+        groupLane.group,
         senders.stream().map(sender -> new PeerMessage.Taker(sender.worker, sender.grant)).toList(),
         new PageRequest(
-            delivery.lane.id(),
+            groupLane.lane.id(),
             senders.stream().map(sender -> sender.range).toList(),
             from,
             to,
@@ -208,7 +226,7 @@ final class BacklogReader {
       read.senders.get(i).onRead(request, reached, bytes);
     }
     if (read.senders.stream().anyMatch(sender -> !sender.isReplaced())) {
-      delivery.pump();
+      owner.pump();
     }
   }
 

@@ -14,6 +14,14 @@ import java.util.SequencedSet;
  * ReadWindow}.
  */
 final class BacklogThrottle {
+  interface Reader {
+    /** If so, it waits for no backlog. */
+    boolean isNearlyLive();
+
+    /** Takes one step, if any can be taken. */
+    boolean advance();
+  }
+
   /** With no read for this long, the backlog has ended; its workers have not merely stalled. */
   private static final long AT_REST_NANOS = Clock.SECOND;
 
@@ -32,7 +40,7 @@ final class BacklogThrottle {
   private record Read(long begunAt, int parts) {}
 
   private final LeaderContext context;
-  private final SequencedSet<BacklogReader> waiting = new LinkedHashSet<>();
+  private final SequencedSet<Reader> waiting = new LinkedHashSet<>();
 
   /** Those under way, by ID. */
   private final Map<Long, Read> reads = new HashMap<>();
@@ -48,7 +56,7 @@ final class BacklogThrottle {
   }
 
   /** Costs next to nothing, so every worker's every report may ask. */
-  void askForTurn(BacklogReader backlog) {
+  void askForTurn(Reader backlog) {
     waiting.add(backlog);
     if (!roundDue) {
       roundDue = true;
@@ -60,7 +68,7 @@ final class BacklogThrottle {
     reads.values().removeIf(read -> context.nanos() - read.begunAt > LOST_NANOS);
     partsUnderWay = reads.values().stream().mapToInt(Read::parts).sum();
     for (var round = new ArrayDeque<>(waiting); !round.isEmpty(); ) {
-      BacklogReader backlog = round.poll();
+      Reader backlog = round.poll();
       if (partsUnderWay < PARTS_OF_A_READ * window.size() || backlog.isNearlyLive()) {
         waiting.remove(backlog);
         if (backlog.advance()) {

@@ -55,7 +55,7 @@ final class Balancer {
       if (!sender.isActive()) {
         sender.revoke();
         delivery.proceed(sender);
-      } else if (shouldChangeWorker(sender)) {
+      } else if (shouldChangeWorker(delivery, sender)) {
         delivery.move(sender, 0);
       } else {
         delivery.failures.isolateIfHeldBack(sender);
@@ -76,8 +76,7 @@ final class Balancer {
   /**
    * A lane that has been passed may stay unfinished for long, so its other slices need no leases.
    */
-  private static boolean shouldChangeWorker(SliceSender sender) {
-    LaneDelivery delivery = sender.delivery;
+  private static boolean shouldChangeWorker(LaneDelivery delivery, SliceSender sender) {
     return sender.worker == 0
         ? !delivery.isDone(sender) && !(sender instanceof HeldSender) && delivery.members().isLive()
         : sender.isAbandoned() || (delivery.isDone(sender) && delivery.cursor().passed());
@@ -124,7 +123,7 @@ final class Balancer {
     List<SliceSender> run = new ArrayList<>();
     double load = 0;
     for (SliceSender sender : delivery.senders()) {
-      boolean joinable = isJoinable(sender);
+      boolean joinable = isJoinable(delivery, sender);
       if (!joinable || load + loadOf(sender) > HEAVY) {
         if (isWorthJoining(run)) {
           break;
@@ -148,12 +147,12 @@ final class Balancer {
             .anyMatch(sender -> sender.range.width() == 1 && loadOf(sender) < PIECE_LOAD / 2);
   }
 
-  private static boolean isJoinable(SliceSender sender) {
+  private static boolean isJoinable(LaneDelivery delivery, SliceSender sender) {
     return sender.isActive()
         && isCaughtUp(sender)
         && !sender.hasStraggler()
         && !(sender instanceof ReplaySender)
-        && sender.delivery.failures.attemptsOf(sender) == 0;
+        && delivery.failures.attemptsOf(sender) == 0;
   }
 
   private static boolean isCaughtUp(SliceSender sender) {
@@ -170,23 +169,23 @@ final class Balancer {
     }
     return senders.size() > 1
         && hasSettled(delivery)
-        && loadOf(delivery) < IDLE
+        && loadOf(delivery.groupLane) < IDLE
         && senders.stream().allMatch(Balancer::isCaughtUp);
   }
 
   /** What the lane's arrivals alone would make of one worker's time. */
-  private double loadOf(LaneDelivery delivery) {
-    return messagesPerSecond.applyAsDouble(delivery.lane)
-        * delivery.members().costNanos()
+  private double loadOf(GroupLane groupLane) {
+    return messagesPerSecond.applyAsDouble(groupLane.lane)
+        * groupLane.members().costNanos()
         / Clock.SECOND;
   }
 
   double rateOf(SliceSender sender) {
-    return messagesPerSecond.applyAsDouble(sender.delivery.lane) * sender.share.value();
+    return messagesPerSecond.applyAsDouble(sender.groupLane.lane) * sender.share.value();
   }
 
   double loadOf(SliceSender sender) {
-    return loadOf(sender.delivery) * sender.share.value();
+    return loadOf(sender.groupLane) * sender.share.value();
   }
 
   private static int piecesFor(double load) {
@@ -220,7 +219,7 @@ final class Balancer {
    * stretched over any gap, where a parent is in another log.
    */
   List<Command.Reader> inherit(List<SliceSender> senders, Range range) {
-    int group = senders.getFirst().delivery.group.id();
+    int group = senders.getFirst().groupLane.group.id();
     if (senders.stream().mapToDouble(this::loadOf).sum() < IDLE || senders.size() > MAX_SLICES) {
       return List.of(new Command.Reader(group, range, senders.getFirst().worker));
     }
@@ -236,7 +235,7 @@ final class Balancer {
   /** How long its own worker will take over a sender, if that is slower than the typical one. */
   private static long workOf(SliceSender sender) {
     Member member = sender.member();
-    long typical = sender.delivery.members().costNanos();
+    long typical = sender.groupLane.members().costNanos();
     return member == null || typical == 0 || member.costNanos() <= typical
         ? sender.workNanos()
         : (long) ((double) sender.workNanos() * member.costNanos() / typical);
@@ -245,7 +244,7 @@ final class Balancer {
   private void cut(LaneDelivery delivery) {
     List<SliceSender> heavy =
         delivery.senders().stream()
-            .filter(sender -> mayCut(sender) && piecesFor(sender) > 1)
+            .filter(sender -> mayCut(delivery, sender) && piecesFor(sender) > 1)
             .toList();
     if (!heavy.isEmpty() && !helpers(delivery, heavy).isEmpty()) {
       sample(
@@ -256,44 +255,42 @@ final class Balancer {
   }
 
   /** Begins to give half of a slice to another worker, and says whether it did. */
-  boolean halve(SliceSender sender, Member helper) {
-    if (!mayCut(sender)) {
+  boolean halve(LaneDelivery delivery, SliceSender sender, Member helper) {
+    if (!mayCut(delivery, sender)) {
       return false;
     }
     sender.member().promise(-loadOf(sender) / 2, 0, context.nanos());
     sample(
-        sender.delivery,
+        delivery,
         List.of(sender),
         sample -> {
           if (sender.isActive()) {
-            cut(sender, sample, List.of(helper));
+            cut(delivery, sender, sample, List.of(helper));
           }
         });
     return true;
   }
 
-  private boolean mayCut(SliceSender sender) {
+  private boolean mayCut(LaneDelivery delivery, SliceSender sender) {
     return sender.isActive()
         && !sender.hasStraggler()
         && context.nanos() >= sender.cutAgainAt
-        && sender.delivery.senders().size() < MAX_SLICES;
+        && delivery.senders().size() < MAX_SLICES;
   }
 
   /** Reads the positions of what these senders have yet to consume, or of the latest messages. */
   private void sample(LaneDelivery delivery, List<SliceSender> senders, Consumer<long[]> then) {
     senders.forEach(sender -> sender.cutAgainAt = Long.MAX_VALUE);
-    delivery
-        .reader()
-        .sample(
-            delivery.lane,
-            senders.stream().mapToLong(SliceSender::consumed).min().orElseThrow(),
-            sample -> {
-              long again = sample.length > 0 ? 0 : context.nanos() + SETTLE_NANOS;
-              senders.forEach(sender -> sender.cutAgainAt = again);
-              if (!context.isOver() && sample.length > 0) {
-                then.accept(sample);
-              }
-            });
+    delivery.groupLane.reader.sample(
+        delivery.lane,
+        senders.stream().mapToLong(SliceSender::consumed).min().orElseThrow(),
+        sample -> {
+          long again = sample.length > 0 ? 0 : context.nanos() + SETTLE_NANOS;
+          senders.forEach(sender -> sender.cutAgainAt = again);
+          if (!context.isOver() && sample.length > 0) {
+            then.accept(sample);
+          }
+        });
   }
 
   /** The helpers are shared out evenly, so that the pieces keep one pace and can share reads. */
@@ -321,15 +318,15 @@ final class Balancer {
                   1, Math.round((double) piecesFor(sender) / Math.max(1, wanted) * helpers.size()));
       wanted -= piecesFor(sender);
       int taken = Math.min(Math.min(due, piecesFor(sender) - 1), helpers.size());
-      if (cut(sender, sample, helpers.subList(0, taken))) {
+      if (cut(delivery, sender, sample, helpers.subList(0, taken))) {
         helpers = helpers.subList(taken, helpers.size());
       }
     }
   }
 
   /** Shares a slice between its worker and all these others. False if it cannot be divided. */
-  private boolean cut(SliceSender sender, long[] sample, List<Member> helpers) {
-    LaneDelivery delivery = sender.delivery;
+  private boolean cut(
+      LaneDelivery delivery, SliceSender sender, long[] sample, List<Member> helpers) {
     int ways = helpers.size() + 1;
     sender.cutAgainAt = context.nanos() + SETTLE_NANOS;
     // A group that has opted out of strict order frees each child as soon as its range is done.

@@ -28,7 +28,7 @@ final class DeadLetterReader {
   private static final int SCANS_BEFORE_GIVING_UP = 30;
 
   private final LeaderContext context;
-  private final LaneDelivery delivery;
+  private final GroupLane groupLane;
   private final DeadLetterTopics topics;
 
   // What is left of this scan.
@@ -39,9 +39,9 @@ final class DeadLetterReader {
   private boolean busy;
   private long retryAt;
 
-  DeadLetterReader(LeaderContext context, LaneDelivery delivery, DeadLetterTopics topics) {
+  DeadLetterReader(LeaderContext context, GroupLane groupLane, DeadLetterTopics topics) {
     this.context = context;
-    this.delivery = delivery;
+    this.groupLane = groupLane;
     this.topics = topics;
     this.retryAt = context.nanos();
   }
@@ -59,7 +59,7 @@ final class DeadLetterReader {
     if (busy || context.nanos() < retryAt) {
       return;
     } else if (lanes.isEmpty()) {
-      lanes.addAll(delivery.deadLetters.topicLanesOf(parked));
+      lanes.addAll(groupLane.deadLetterLanesOf(parked));
       offset = 0;
     }
     if (!lanes.isEmpty()) {

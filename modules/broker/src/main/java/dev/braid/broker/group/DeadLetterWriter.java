@@ -30,7 +30,7 @@ final class DeadLetterWriter {
   private static final long PAUSE_NANOS = Clock.SECOND;
 
   private final LeaderContext context;
-  private final LaneDelivery delivery;
+  private final GroupLane groupLane;
   private final DeadLetterTopics topics;
   private final long position;
   private boolean busy;
@@ -38,36 +38,36 @@ final class DeadLetterWriter {
   private long retryAt;
 
   DeadLetterWriter(
-      LeaderContext context, LaneDelivery delivery, DeadLetterTopics topics, long position) {
+      LeaderContext context, GroupLane groupLane, DeadLetterTopics topics, long position) {
     this.position = position;
     this.context = context;
-    this.delivery = delivery;
+    this.groupLane = groupLane;
     this.topics = topics;
     this.nextPassAt = context.nanos();
     this.retryAt = context.nanos();
   }
 
   void pump(ParkedSubKey parked) {
-    boolean awaited = delivery.lane.isSealed() || parked.state() != ParkedSubKey.State.PARKED;
+    boolean awaited = groupLane.lane.isSealed() || parked.state() != ParkedSubKey.State.PARKED;
     if (busy || context.nanos() < retryAt || (!awaited && context.nanos() < nextPassAt)) {
       return;
     }
-    long limit = delivery.cursor().offsetAt(position);
+    long limit = groupLane.cursor().offsetAt(position);
     if (parked.offset() < limit) {
       busy = true;
 
-      delivery
-          .reader()
-          .read(
-              delivery.lane,
-              PageRequest.onePage(
-                  delivery.lane.id(),
-                  Range.only(position),
-                  parked.offset(),
-                  limit,
-                  delivery.sinceMillis),
-              pages ->
-                  pages.found().ifPresentOrElse(it -> append(parked, it.first(), limit), this::retryLater));
+      groupLane.reader.read(
+          groupLane.lane,
+          PageRequest.onePage(
+              groupLane.lane.id(),
+              Range.only(position),
+              parked.offset(),
+              limit,
+              groupLane.sinceMillis),
+          pages ->
+              pages
+                  .found()
+                  .ifPresentOrElse(it -> append(parked, it.first(), limit), this::retryLater));
     }
   }
 
@@ -87,15 +87,15 @@ final class DeadLetterWriter {
       commit(stored);
       return;
     }
-    List<LaneInfo> lanes = delivery.deadLetters.topicLanesOf(parked);
-    Optional<TopicInfo> source = context.metadata().topic(delivery.group.topic());
+    List<LaneInfo> lanes = groupLane.deadLetterLanesOf(parked);
+    Optional<TopicInfo> source = context.metadata().topic(groupLane.group.topic());
     if (lanes.isEmpty() || source.isEmpty()) {
       retryLater(); // This node's metadata is behind.
       return;
     }
     var origin =
         new DeadLetterRecord.Origin(
-            source.get().name(), delivery.group.name(), delivery.lane.id(), parked.error());
+            source.get().name(), groupLane.group.name(), groupLane.lane.id(), parked.error());
     List<byte[]> records =
         IntStream.range(0, count)
             .mapToObj(
@@ -120,7 +120,7 @@ final class DeadLetterWriter {
   }
 
   private void commit(Parking.Stored stored) {
-    delivery.deadLetters.propose(stored, () -> busy = false);
+    groupLane.propose(stored, () -> busy = false);
   }
 
   private void retryLater() {

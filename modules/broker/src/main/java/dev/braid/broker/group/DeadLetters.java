@@ -1,14 +1,8 @@
 package dev.braid.broker.group;
 
-import static dev.braid.protocol.Invariant.check;
-
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Parking;
-import dev.braid.broker.lane.Slice;
 import dev.braid.broker.lead.LeaderContext;
-import dev.braid.protocol.model.DeadLetterPolicy;
-import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
@@ -35,7 +29,8 @@ final class DeadLetters {
   private static final long ASK_CHILDREN_NANOS = 200 * Clock.MILLISECOND;
 
   private final LeaderContext context;
-  private final LaneDelivery delivery;
+  private final GroupLane groupLane;
+  private final Slices slices;
   private final DeadLetterTopics topics;
   private final Map<Long, DeadLetterWriter> writers = new HashMap<>();
 
@@ -44,58 +39,31 @@ final class DeadLetters {
 
   private long askChildrenAt;
 
-  DeadLetters(LeaderContext context, LaneDelivery delivery, DeadLetterTopics topics) {
+  DeadLetters(LeaderContext context, GroupLane groupLane, Slices slices, DeadLetterTopics topics) {
     this.context = context;
-    this.delivery = delivery;
+    this.groupLane = groupLane;
+    this.slices = slices;
     this.topics = topics;
     this.askChildrenAt = context.nanos();
   }
 
   private Parking parking() {
-    return delivery.cursor().parking();
-  }
-
-  /** As this node's metadata has it. Only its attempts ever change. */
-  Optional<DeadLetterPolicy> policy() {
-    return context
-        .metadata()
-        .group(delivery.group.topic(), delivery.group.name())
-        .filter(group -> group.id() == delivery.group.id())
-        .flatMap(GroupInfo::deadLetters);
-  }
-
-  /** The dead-letter topic's lanes for a sub-key, oldest first. */
-  List<LaneInfo> topicLanesOf(ParkedSubKey parked) {
-    return policy()
-        .map(it -> topics.lanesOf(it.topic(), parked.subKey().position()))
-        .orElse(List.of());
-  }
-
-  /** A slice that covers a replaying sub-key delivers its dead letters. */
-  Optional<SliceSender> replaySenderOf(Slice slice, boolean inherited) {
-    Optional<ParkedSubKey> replaying = parking().replayingIn(slice.range());
-    check(replaying.isEmpty() || slice.range().width() == 1, "a replay has a slice of its own");
-    return replaying.map(
-        parked -> new ReplaySender(context, delivery, slice, inherited, parked, topics));
-  }
-
-  List<SubKey> parkedIn(Range range) {
-    return parking().within(range).stream().map(ParkedSubKey::subKey).toList();
+    return groupLane.cursor().parking();
   }
 
   /** Why a sub-key cannot be parked now; empty if it can. */
   Optional<String> obstacleTo(SubKey subKey) {
-    if (policy().isEmpty()) {
-      return Optional.of("group " + delivery.group.name() + " has no dead-letter topic");
+    if (groupLane.deadLetterPolicy().isEmpty()) {
+      return Optional.of("group " + groupLane.group.name() + " has no dead-letter topic");
     } else if (!subKey.isExact()) {
       return Optional.of("its key or sub-key is not valid UTF-8");
     }
-    long parking = delivery.senders().stream().filter(sender -> sender.amendment != null).count();
+    long parking = slices.senders().stream().filter(sender -> sender.amendment != null).count();
     boolean full = parking().subKeys().size() + parking >= Parking.MAX_SUB_KEYS;
-    return full && !parkedIn(Range.ALL).contains(subKey)
+    return full && !groupLane.parkedIn(Range.ALL).contains(subKey)
         ? Optional.of(
             "lane "
-                + delivery.lane.id()
+                + groupLane.lane.id()
                 + " is at its limit of "
                 + Parking.MAX_SUB_KEYS
                 + " parked sub-keys")
@@ -106,7 +74,7 @@ final class DeadLetters {
   void pump() {
     Parking parking = parking();
     askChildren(parking);
-    if (delivery.hasFinished(Range.ALL)) {
+    if (slices.hasFinished(Range.ALL)) {
       writers.clear();
       return;
     }
@@ -117,7 +85,7 @@ final class DeadLetters {
       writers
           .computeIfAbsent(
               parked.id(),
-              _ -> new DeadLetterWriter(context, delivery, topics, parked.subKey().position()))
+              _ -> new DeadLetterWriter(context, groupLane, topics, parked.subKey().position()))
           .pump(parked);
       if (parked.state() == ParkedSubKey.State.RELEASED) {
         beginReplay(parked);
@@ -127,14 +95,15 @@ final class DeadLetters {
 
   private void beginReplay(ParkedSubKey parked) {
     long position = parked.subKey().position();
-    SliceSender sender = delivery.senderAt(position);
+    SliceSender sender = slices.senderAt(position);
     boolean hasRoom =
-        sender.range.width() == 1 || delivery.isolatedSlices() < 2 * Failures.MAX_ISOLATED_SLICES;
+        sender.range.width() == 1 || slices.isolatedSlices() < 2 * Slices.MAX_ISOLATED;
     if (sender.isActive() && !(sender instanceof ReplaySender) && hasRoom) {
       context.mark("group.replay_begun");
       sender.amendment =
-          new Amendment(reslice -> with(reslice, new Parking.BeginReplay(parked.id())), () -> {});
-      delivery.isolate(sender, Range.only(position), 0);
+          new Amendment(
+              reslice -> groupLane.with(reslice, new Parking.BeginReplay(parked.id())), () -> {});
+      slices.isolate(sender, Range.only(position), 0);
     }
   }
 
@@ -143,7 +112,7 @@ final class DeadLetters {
     if (parked.isEmpty()) {
       done.accept(
           Result.Failed.of(
-              Problem.Code.INVALID, "that sub-key is not parked in lane " + delivery.lane.id()));
+              Problem.Code.INVALID, "that sub-key is not parked in lane " + groupLane.lane.id()));
       return;
     } else if (release.from() > parked.get().letters()) {
       done.accept(
@@ -152,17 +121,17 @@ final class DeadLetters {
               "that sub-key has had only " + parked.get().letters() + " dead letters"));
       return;
     }
-    propose(
+    groupLane.propose(
         new Parking.Release(release.parked(), release.from()),
         () -> {
           // The group may have been dropped, or have finished the lane, earlier in the same entry.
-          if (delivery.cursor() == null) {
+          if (groupLane.cursor() == null) {
             done.accept(
                 Result.Failed.of(
-                    Problem.Code.INVALID, "the group has left lane " + delivery.lane.id()));
-          } else if (delivery.lane.hasPassedOn(delivery.group, release.parked())) {
+                    Problem.Code.INVALID, "the group has left lane " + groupLane.lane.id()));
+          } else if (groupLane.lane.hasPassedOn(groupLane.group, release.parked())) {
             done.accept(
-                passedOn(delivery.lane.heirOf(delivery.group, release.parked()).orElseThrow()));
+                passedOn(groupLane.lane.heirOf(groupLane.group, release.parked()).orElseThrow()));
           } else if (parking().find(release.parked()).orElse(parked.get()).replayed()
               < release.from()) {
             done.accept(
@@ -170,7 +139,7 @@ final class DeadLetters {
                     Problem.Code.INVALID,
                     "that sub-key has been released already, from an earlier dead letter"));
           } else {
-            delivery.audit(
+            groupLane.audit(
                 "an operator released "
                     + parked.get().subKey()
                     + " from dead letter "
@@ -184,7 +153,7 @@ final class DeadLetters {
     return Result.Failed.of(
         Problem.Code.INVALID,
         "the group has left lane "
-            + delivery.lane.id()
+            + groupLane.lane.id()
             + ", and the sub-key is still parked. Release it again in lane "
             + heir.id()
             + ", which lists it as soon as it has room");
@@ -195,16 +164,18 @@ final class DeadLetters {
    * answered.
    */
   private void askChildren(Parking parking) {
-    if (!delivery.lane.isSealed() || !parking.awaitsChildren() || context.nanos() < askChildrenAt) {
+    if (!groupLane.lane.isSealed()
+        || !parking.awaitsChildren()
+        || context.nanos() < askChildrenAt) {
       return;
     }
     askChildrenAt = context.nanos() + ASK_CHILDREN_NANOS;
     List<LaneInfo> awaited =
-        delivery.lane.seal().orElseThrow().children().stream()
+        groupLane.lane.seal().orElseThrow().children().stream()
             .filter(
                 child ->
                     !heirs.contains(child.id())
-                        && delivery.hasFinished(delivery.group.awaitedBy(child)))
+                        && slices.hasFinished(groupLane.group.awaitedBy(child)))
             .filter(child -> parking.hasAnyWithin(child.range()))
             .toList();
     for (LaneInfo child : awaited) {
@@ -213,11 +184,11 @@ final class DeadLetters {
           .peers()
           .sendToLeader(
               new PeerMessage.AwaitInherited(
-                  child.log(), child.id(), delivery.group.id(), delivery.lane.id()));
+                  child.log(), child.id(), groupLane.group.id(), groupLane.lane.id()));
     }
-    if (awaited.isEmpty() && delivery.hasFinished(Range.ALL)) {
+    if (awaited.isEmpty() && slices.hasFinished(Range.ALL)) {
       context.mark("group.parked_inherited");
-      propose(new Parking.Inherited(), () -> {});
+      groupLane.propose(new Parking.Inherited(), () -> {});
     }
   }
 
@@ -225,31 +196,16 @@ final class DeadLetters {
     heirs.add(child);
   }
 
-  /** A change that is to be applied together with a reslice. */
-  Command with(Command.Reslice reslice, Parking.Change change) {
-    return new Command.ChangeParking(
-        delivery.lane.id(), delivery.group.id(), Optional.of(reslice), change);
-  }
-
-  void propose(Parking.Change change, Runnable committed) {
-    context
-        .proposals()
-        .hurry(
-            new Command.ChangeParking(
-                delivery.lane.id(), delivery.group.id(), Optional.empty(), change),
-            _ -> committed.run());
-  }
-
   /** Those that no child is known to have taken over. */
   List<ParkedSubKey> report() {
     List<ParkedSubKey> own =
         new ArrayList<>(parking().inherited() ? List.of() : parking().subKeys());
-    delivery.lane.seal().stream()
+    groupLane.lane.seal().stream()
         .flatMap(seal -> seal.children().stream())
         .filter(child -> heirs.contains(child.id()))
         .forEach(child -> own.removeAll(parking().within(child.range())));
-    if (delivery.cursor().passed()) {
-      own.removeIf(it -> delivery.lane.hasPassedOn(delivery.group, it.id()));
+    if (groupLane.cursor().passed()) {
+      own.removeIf(it -> groupLane.lane.hasPassedOn(groupLane.group, it.id()));
     }
     return own;
   }

@@ -84,6 +84,11 @@ public final class DeliveryManager {
     return byLane.getOrDefault(lane, Map.of()).get(group);
   }
 
+  /** For a sender whose grant is still in a cursor. */
+  private LaneDelivery deliveryOf(SliceSender sender) {
+    return deliveryOf(sender.groupLane.lane.id(), sender.groupLane.group.id());
+  }
+
   private Collection<LaneDelivery> deliveriesOf(long lane) {
     return byLane.getOrDefault(lane, Map.of()).values();
   }
@@ -108,7 +113,10 @@ public final class DeliveryManager {
     if (live.isEmpty()) {
       context.traces().finish(trace);
     } else {
-      live.get(Math.floorMod(lane.end(), live.size())).traces.onSaved(trace, lane.end() - 1);
+      live.get(Math.floorMod(lane.end(), live.size()))
+          .groupLane
+          .traces
+          .onSaved(trace, lane.end() - 1);
     }
   }
 
@@ -245,8 +253,8 @@ public final class DeliveryManager {
     boolean isHeld =
         sender != null
             && sender.worker == joined.worker()
-            && sender.delivery.group.topic() == joined.topic()
-            && sender.delivery.group.name().equals(joined.group())
+            && sender.groupLane.group.topic() == joined.topic()
+            && sender.groupLane.group.name().equals(joined.group())
             && !sender.isReplaced();
     return isHeld ? sender : null;
   }
@@ -254,13 +262,14 @@ public final class DeliveryManager {
   public void onProgress(Request.Status joined, Request.Progress progress) {
     SliceSender sender = heldBy(joined, progress.grant());
     if (sender != null) {
+      LaneDelivery delivery = deliveryOf(sender);
       sender.onProgress(progress.handled(), progress.consumed(), progress.received());
-      sender.delivery.failures.onProgress(sender);
-      sender.delivery.traces.onProgress(sender.range, sender.handled(), progress.traced());
+      delivery.failures.onProgress(sender);
+      sender.groupLane.traces.onProgress(sender.range, sender.handled(), progress.traced());
       if (progress.received() == Request.Progress.SEND_AGAIN) {
         sender.resendTimer.onAskedFor(sender.credit.endOfFirstInFlight());
       }
-      proceed(sender);
+      proceed(delivery, sender);
     }
   }
 
@@ -268,21 +277,22 @@ public final class DeliveryManager {
     recalls.onReturn(joined.worker(), returned.grant());
     SliceSender sender = heldBy(joined, returned.grant());
     if (sender != null) {
+      LaneDelivery delivery = deliveryOf(sender);
       sender.onReturn(returned);
       if (returned.timedOutBelow() > sender.nextOffset()) {
-        sender.delivery.failures.onTimeout(sender, returned.timedOutBelow());
+        delivery.failures.onTimeout(sender, returned.timedOutBelow());
       } else if (sender.successors().isEmpty()) {
-        sender.delivery.failures.onEviction(sender);
+        delivery.failures.onEviction(sender);
       }
-      sender.delivery.move(sender, 0);
-      proceed(sender);
+      delivery.move(sender, 0);
+      proceed(delivery, sender);
     }
   }
 
   public void onFailed(Request.Status joined, Request.Failed failed) {
     SliceSender sender = heldBy(joined, failed.grant());
     if (sender != null) {
-      sender.delivery.failures.onFailure(sender, failed);
+      deliveryOf(sender).failures.onFailure(sender, failed);
     }
   }
 
@@ -302,12 +312,12 @@ public final class DeliveryManager {
     }
   }
 
-  private void proceed(SliceSender sender) {
-    if (sender.delivery.isDone(sender)) {
-      sender.delivery.commit(sender);
+  private static void proceed(LaneDelivery delivery, SliceSender sender) {
+    if (delivery.isDone(sender)) {
+      delivery.commit(sender);
     }
-    sender.delivery.proceed(sender);
-    sender.delivery.pump(sender);
+    delivery.proceed(sender);
+    delivery.pump(sender);
   }
 
   /** The versions of the departures whose workers can no longer be handling a slice of this log. */

@@ -19,12 +19,10 @@ import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,9 +39,6 @@ import java.util.function.Function;
  * It is told only which messages have stopped which workers.
  */
 final class Failures {
-  /** Beyond this many slices of one position, a stuck message holds up the slice that it is in. */
-  static final int MAX_ISOLATED_SLICES = 32;
-
   /** No failing key is cut out of a lane that has this many slices of several keys. */
   private static final int MAX_SHARED_SLICES = 64;
 
@@ -52,65 +47,6 @@ final class Failures {
 
   /** So is one whose calls are too slow to reach that many in this time. */
   private static final long STUCK_NANOS = Clock.SECOND;
-
-  /** A slice's oldest unhandled message, which has failed. */
-  private static final class Failing {
-    final boolean replayed;
-    final long position;
-    final long sinceNanos;
-
-    /**
-     * The workers that have rejected it as poison, and still take work. One that is leaving may be
-     * the reporter itself, before a restart.
-     */
-    final Set<Long> rejecters = new HashSet<>();
-
-    /** The workers on which a call with it has timed out. */
-    final Set<Long> hungWorkers = new HashSet<>();
-
-    // The last report, and what had been counted before its grant.
-    Failure failure;
-    long grant;
-    int earlierAttempts;
-    int earlierCounted;
-
-    Failing(SliceSender sender, Failure failure, long now) {
-      long claimed = failure.subKey().position();
-      this.replayed = sender instanceof ReplaySender;
-      this.position = sender.range.contains(claimed) ? claimed : sender.range.start();
-      this.sinceNanos = now;
-      this.failure = failure;
-      this.grant = sender.grant;
-    }
-
-    void update(SliceSender sender, Failure latest, long now) {
-      if (grant != sender.grant) {
-        earlierAttempts = failure.attempts();
-        earlierCounted = counted();
-        grant = sender.grant;
-      }
-      failure = latest;
-      rejecters.removeIf(worker -> !isLive(sender.delivery.members().member(worker), now));
-      if (wasLastRejected()) {
-        rejecters.add(sender.worker);
-      }
-      hungWorkers.removeIf(worker -> sender.delivery.members().member(worker) == null);
-    }
-
-    boolean wasLastRejected() {
-      return failure.countedAttempts() > 0 && !failure.error().equals(Failure.TIMEOUT);
-    }
-
-    int counted() {
-      return earlierCounted + failure.countedAttempts();
-    }
-
-    boolean holdsUp(SliceSender sender) {
-      return sender.range.contains(position)
-          && sender.nextOffset() == failure.offset()
-          && replayed == sender instanceof ReplaySender;
-    }
-  }
 
   /** A worker's call that timed out had messages of this range, all of them below an offset. */
   private record TimedOut(long worker, Range range, boolean replayed, long below) {
@@ -122,24 +58,33 @@ final class Failures {
   }
 
   private final LeaderContext context;
-  private final LaneDelivery delivery;
+  private final GroupLane groupLane;
+  private final Slices slices;
+  private final DeadLetters deadLetters;
   private final WorkerRegistry registry;
 
   /** At most one for each slice, and some that have since been handled. */
-  private final List<Failing> failing = new ArrayList<>();
+  private final List<FailingMessage> failing = new ArrayList<>();
 
   private final List<TimedOut> timedOut = new ArrayList<>();
 
   /** The senders that were recalled to isolate a message, and its offset. */
   private final Map<SliceSender, Long> isolating = new LinkedHashMap<>();
 
-  Failures(LeaderContext context, LaneDelivery delivery, WorkerRegistry registry) {
+  Failures(
+      LeaderContext context,
+      GroupLane groupLane,
+      Slices slices,
+      DeadLetters deadLetters,
+      WorkerRegistry registry) {
     this.registry = registry;
     this.context = context;
-    this.delivery = delivery;
+    this.groupLane = groupLane;
+    this.slices = slices;
+    this.deadLetters = deadLetters;
   }
 
-  private Optional<Failing> of(SliceSender sender) {
+  private Optional<FailingMessage> of(SliceSender sender) {
     return failing.stream().filter(it -> it.holdsUp(sender)).findAny();
   }
 
@@ -151,13 +96,13 @@ final class Failures {
   /** The sender was returned after a timeout, which does not say which message of a batch hung. */
   void onTimeout(SliceSender sender, long below) {
     timedOut.removeIf(
-        it -> isReplacedBy(it, sender) || delivery.senders().stream().noneMatch(it::isAheadOf));
+        it -> isReplacedBy(it, sender) || slices.senders().stream().noneMatch(it::isAheadOf));
     timedOut.add(new TimedOut(sender.worker, sender.range, sender instanceof ReplaySender, below));
   }
 
   private boolean isReplacedBy(TimedOut earlier, SliceSender sender) {
     return earlier.range.equals(sender.range)
-        && (earlier.worker == sender.worker || delivery.members().member(earlier.worker) == null);
+        && (earlier.worker == sender.worker || groupLane.members().member(earlier.worker) == null);
   }
 
   /**
@@ -172,7 +117,7 @@ final class Failures {
               if (mayIsolate(sender)) {
                 isolate(sender, message, other);
               } else {
-                delivery.move(sender, other);
+                slices.move(sender, other);
               }
             });
   }
@@ -206,14 +151,10 @@ final class Failures {
     long hung =
         workers.stream()
             .distinct()
-            .map(delivery.members()::member)
+            .map(groupLane.members()::member)
             .filter(it -> isConnected(it, context.nanos()) && !it.status().taking())
             .count();
-    return hung >= Math.max(2, delivery.members().live().size());
-  }
-
-  private static boolean isLive(Member member, long now) {
-    return member != null && member.isLive(now);
+    return hung >= Math.max(2, groupLane.members().live().size());
   }
 
   private static boolean isConnected(Member member, long now) {
@@ -228,15 +169,15 @@ final class Failures {
   }
 
   private boolean mayIsolate(SliceSender sender) {
-    return sender.range.width() > 1 && delivery.isolatedSlices() < MAX_ISOLATED_SLICES;
+    return sender.range.width() > 1 && slices.isolatedSlices() < Slices.MAX_ISOLATED;
   }
 
-  private void isolate(SliceSender sender, Failing message, long worker) {
+  private void isolate(SliceSender sender, FailingMessage message, long worker) {
     context.mark("group.failure_isolated");
     if (sender.isActive()) {
       isolating.put(sender, sender.nextOffset());
     }
-    delivery.isolate(sender, Range.only(message.position), worker);
+    slices.isolate(sender, Range.only(message.position), worker);
   }
 
   /** A recall pauses all of a slice for its slowest call, so it ends with its reason. */
@@ -244,7 +185,7 @@ final class Failures {
     if (!isolating.isEmpty()
         && sender.nextOffset() > isolating.getOrDefault(sender, Long.MAX_VALUE)) {
       isolating.remove(sender);
-      delivery.keep(sender);
+      slices.keep(sender);
     }
   }
 
@@ -258,7 +199,7 @@ final class Failures {
     return of(sender).filter(this::isStuck).isPresent() && !mayIsolate(sender);
   }
 
-  private boolean isStuck(Failing message) {
+  private boolean isStuck(FailingMessage message) {
     return message.failure.attempts() >= ATTEMPTS_PER_WORKER
         || context.nanos() - message.sinceNanos > STUCK_NANOS;
   }
@@ -266,7 +207,7 @@ final class Failures {
   private void prune() {
     isolating.keySet().removeIf(SliceSender::isReplaced);
     if (!failing.isEmpty()) {
-      failing.removeIf(it -> !it.holdsUp(delivery.senderAt(it.position)));
+      failing.removeIf(it -> !it.holdsUp(slices.senderAt(it.position)));
     }
   }
 
@@ -280,9 +221,9 @@ final class Failures {
       return;
     }
     prune();
-    Failing message = of(sender).orElse(null);
+    FailingMessage message = of(sender).orElse(null);
     if (message == null) {
-      message = new Failing(sender, failure, context.nanos());
+      message = new FailingMessage(sender, failure, context.nanos());
       failing.add(message);
     }
     message.update(sender, failure, context.nanos());
@@ -302,25 +243,24 @@ final class Failures {
   }
 
   private PeerMessage.Hung toHung(SliceSender sender, long worker) {
-    Failing it = of(sender).orElseThrow();
+    FailingMessage it = of(sender).orElseThrow();
     return new PeerMessage.Hung(
-        delivery.group, worker, delivery.lane.id(), it.replayed, it.position, it.failure);
+        groupLane.group, worker, groupLane.lane.id(), it.replayed, it.position, it.failure);
   }
 
   /** What an earlier leader had found, unless the group has passed that message since. */
   void inherit(PeerMessage.Hung hung) {
-    SliceSender sender = delivery.senderAt(hung.position());
+    SliceSender sender = slices.senderAt(hung.position());
     Failure it = hung.failure();
     // A slice stays at a message that has been parked, until a worker passes it.
-    boolean parked =
-        !hung.replayed() && delivery.deadLetters.parkedIn(sender.range).contains(it.subKey());
+    boolean parked = !hung.replayed() && groupLane.parkedIn(sender.range).contains(it.subKey());
     if (sender.nextOffset() == it.offset()
         && hung.replayed() == sender instanceof ReplaySender
         && !parked) {
       if (of(sender).isEmpty()) {
         var uncounted =
             new Failure(it.offset(), it.id(), it.subKey(), it.attempts(), 0, it.error());
-        failing.add(new Failing(sender, uncounted, context.nanos()));
+        failing.add(new FailingMessage(sender, uncounted, context.nanos()));
       }
       of(sender).orElseThrow().hungWorkers.add(hung.worker());
     }
@@ -334,14 +274,14 @@ final class Failures {
   private boolean mayIsolateKey(SliceSender sender, long position) {
     return sender.range.contains(position)
         && !sender.range.isWithinOneKey()
-        && delivery.senders().stream().filter(it -> !it.range.isWithinOneKey()).count()
+        && slices.senders().stream().filter(it -> !it.range.isWithinOneKey()).count()
             < MAX_SHARED_SLICES;
   }
 
   /** Its failures would stop the slice from reading on, and so its other keys. */
   private void isolateKey(SliceSender sender, long position) {
     context.mark("group.failing_key_isolated");
-    delivery.isolate(sender, Position.keyRange(position), 0);
+    slices.isolate(sender, Position.keyRange(position), 0);
   }
 
   /** A report may be false, and whatever is parked or skipped for it is committed. */
@@ -349,41 +289,40 @@ final class Failures {
     SubKey subKey = failure.subKey();
     return sender instanceof ReplaySender replay
         ? replay.parked().subKey().equals(subKey)
-        : failure.offset() < delivery.lane.end()
+        : failure.offset() < groupLane.lane.end()
             && (!subKey.isExact() || sender.range.contains(subKey.position()));
   }
 
-  private void decide(SliceSender sender, Failing message) {
+  private void decide(SliceSender sender, FailingMessage message) {
     boolean workerAtFault = sender.member().health() == HandlerHealth.FAILING;
     boolean used = hasUsedItsAttempts(message);
     long other = anotherFor(sender, used);
     boolean believedAlone = other == 0 && !workerAtFault && sender.member().hasEverSucceeded();
     if (used
         && (message.rejecters.size() > 1 || believedAlone)
-        && delivery.deadLetters.obstacleTo(message.failure.subKey()).isEmpty()) {
+        && deadLetters.obstacleTo(message.failure.subKey()).isEmpty()) {
       park(sender, message.failure, "the group's policy", _ -> {});
     } else if (message.failure.attempts() - message.earlierAttempts < ATTEMPTS_PER_WORKER) {
       return;
-    } else if ((!workerAtFault || delivery.mayPass()) && mayIsolate(sender)) {
+    } else if ((!workerAtFault || groupLane.mayPass()) && mayIsolate(sender)) {
       isolate(sender, message, other);
     } else if (other != 0) {
       context.mark("group.failure_moved");
-      delivery.move(sender, other);
+      slices.move(sender, other);
     }
   }
 
   /** A worker that has lately been failing gets no other work, but still has its say. */
   private long anotherFor(SliceSender sender, boolean hasUsedItsAttempts) {
-    return delivery
+    return groupLane
         .members()
         .another(sender.worker, hasUsedItsAttempts, context.node().host().random());
   }
 
-  private boolean hasUsedItsAttempts(Failing message) {
+  private boolean hasUsedItsAttempts(FailingMessage message) {
     return message.wasLastRejected()
-        && delivery
-            .deadLetters
-            .policy()
+        && groupLane
+            .deadLetterPolicy()
             .filter(
                 it ->
                     it.attempts() != DeadLetterPolicy.MANUAL && message.counted() >= it.attempts())
@@ -404,8 +343,7 @@ final class Failures {
         id,
         done,
         (sender, failure) ->
-            delivery
-                .deadLetters
+            deadLetters
                 .obstacleTo(failure.subKey())
                 .ifPresentOrElse(
                     obstacle -> done.accept(Result.Failed.of(Problem.Code.INVALID, obstacle)),
@@ -415,9 +353,9 @@ final class Failures {
   private void withStuck(
       MessageId id, Consumer<Result> done, BiConsumer<SliceSender, Failure> action) {
     prune();
-    Failing message =
+    FailingMessage message =
         failing.stream().filter(it -> it.failure.id().equals(id)).findAny().orElse(null);
-    SliceSender sender = message == null ? null : delivery.senderAt(message.position);
+    SliceSender sender = message == null ? null : slices.senderAt(message.position);
     if (sender == null) {
       done.accept(notStuck(id));
     } else if (sender.isReplaced() || sender.amendment != null) {
@@ -433,7 +371,7 @@ final class Failures {
     passOver(
         sender,
         failure,
-        reslice -> delivery.deadLetters.with(reslice, park),
+        reslice -> groupLane.with(reslice, park),
         "group.parked",
         who + " dead-lettered",
         done);
@@ -447,14 +385,14 @@ final class Failures {
       String mark,
       String deed,
       Consumer<Result> done) {
-    delivery.regrant(
+    slices.regrant(
         sender,
         reslice -> sender.nextOffset() == failure.offset() ? command.apply(reslice) : reslice,
         () -> {
           if (sender.nextOffset() == failure.offset()) {
             failing.removeIf(it -> it.failure.id().equals(failure.id()));
             context.mark(mark);
-            delivery.audit(deed + " " + failure);
+            groupLane.audit(deed + " " + failure);
             done.accept(new Result.Done());
           } else {
             done.accept(notStuck(failure.id()));
@@ -464,7 +402,8 @@ final class Failures {
 
   private Result notStuck(MessageId id) {
     return Result.Failed.of(
-        Problem.Code.INVALID, "the group is not stuck on " + id + " in lane " + delivery.lane.id());
+        Problem.Code.INVALID,
+        "the group is not stuck on " + id + " in lane " + groupLane.lane.id());
   }
 
   List<NodeReport.OfStuck> report() {
@@ -472,14 +411,14 @@ final class Failures {
     return failing.stream().filter(this::isStuck).map(this::report).toList();
   }
 
-  private NodeReport.OfStuck report(Failing it) {
+  private NodeReport.OfStuck report(FailingMessage it) {
     Failure last = it.failure;
     return new NodeReport.OfStuck(
         new Failure(
             last.offset(), last.id(), last.subKey(), last.attempts(), it.counted(), last.error()),
         it.replayed,
-        delivery.senderAt(it.position).worker,
+        slices.senderAt(it.position).worker,
         (context.nanos() - it.sinceNanos) / Clock.MILLISECOND,
-        delivery.cursor().passed());
+        groupLane.cursor().passed());
   }
 }

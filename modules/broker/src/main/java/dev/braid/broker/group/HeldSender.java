@@ -8,8 +8,8 @@ import dev.braid.broker.lead.LeaderContext;
  * The sender of a slice in a {@link Hold}. It has no worker, and is replaced when the hold ends.
  */
 final class HeldSender extends SliceSender {
-  HeldSender(LeaderContext context, LaneDelivery delivery, Slice slice) {
-    super(context, delivery, slice, 0, false);
+  HeldSender(LeaderContext context, GroupLane groupLane, SliceOwner delivery, Slice slice) {
+    super(context, groupLane, delivery, slice, 0, false);
   }
 
   @Override

@@ -24,7 +24,10 @@ final class Lag {
   private static final long BEHIND_MILLIS = 3_000;
 
   private final LeaderContext context;
-  private final LaneDelivery delivery;
+  private final GroupLane groupLane;
+  private final Slices slices;
+  private final Failures failures;
+  private final BacklogReader backlog;
 
   /** In the order of their turns. A slice's outlasts its grant, which changes as it is retried. */
   private final LinkedHashMap<Subject, RangeCount> counts = new LinkedHashMap<>();
@@ -44,9 +47,17 @@ final class Lag {
 
   private record Owed(long from, long limit) {}
 
-  Lag(LeaderContext context, LaneDelivery delivery) {
+  Lag(
+      LeaderContext context,
+      GroupLane groupLane,
+      Slices slices,
+      Failures failures,
+      BacklogReader backlog) {
     this.context = context;
-    this.delivery = delivery;
+    this.groupLane = groupLane;
+    this.slices = slices;
+    this.failures = failures;
+    this.backlog = backlog;
   }
 
   /** Takes one step of one count. */
@@ -56,8 +67,8 @@ final class Lag {
     }
     stepAt = context.nanos() + STEP_NANOS;
     if (counts.isEmpty()
-        && delivery.cursor().parking().isEmpty()
-        && delivery.senders().size() == 1) {
+        && groupLane.cursor().parking().isEmpty()
+        && slices.senders().size() == 1) {
       return;
     }
     Map<Subject, Owed> owed = toCount();
@@ -66,7 +77,7 @@ final class Lag {
         .forEach(
             id ->
                 counts.computeIfAbsent(
-                    id, _ -> new RangeCount(delivery.reader(), delivery.lane, id.range)));
+                    id, _ -> new RangeCount(groupLane.reader, groupLane.lane, id.range)));
     if (!counts.isEmpty()) {
       Subject id = counts.firstEntry().getKey();
       counts.putLast(id, counts.get(id));
@@ -79,21 +90,21 @@ final class Lag {
 
   private Map<Subject, Owed> toCount() {
     Map<Subject, Owed> owed = new LinkedHashMap<>();
-    boolean anyIsLive = delivery.senders().stream().anyMatch(sender -> !isBehind(sender));
-    for (SliceSender sender : delivery.senders()) {
-      if (delivery.senders().size() > 1
+    boolean anyIsLive = slices.senders().stream().anyMatch(sender -> !isBehind(sender));
+    for (SliceSender sender : slices.senders()) {
+      if (slices.senders().size() > 1
           && (sender instanceof ReplaySender
               || sender instanceof HeldSender
-              || delivery.failures.attemptsOf(sender) > 0
+              || failures.attemptsOf(sender) > 0
               || (anyIsLive && isBehind(sender)))) {
-        owed.put(Subject.of(sender), new Owed(nextOf(sender), delivery.lane.end()));
+        owed.put(Subject.of(sender), new Owed(nextOf(sender), groupLane.lane.end()));
       }
     }
-    long furthest = delivery.senders().stream().mapToLong(SliceSender::handled).max().orElseThrow();
-    for (ParkedSubKey parked : delivery.cursor().parking().subKeys()) {
+    long furthest = slices.senders().stream().mapToLong(SliceSender::handled).max().orElseThrow();
+    for (ParkedSubKey parked : groupLane.cursor().parking().subKeys()) {
       // The rest count for the slice. A position takes a hash, and most have nothing to count.
       long limit =
-          parked.offset() < furthest ? delivery.senderAt(parked.subKey().position()).handled() : 0;
+          parked.offset() < furthest ? slices.senderAt(parked.subKey().position()).handled() : 0;
       if (parked.offset() < limit) {
         owed.put(Subject.of(parked), new Owed(parked.offset(), limit));
       }
@@ -103,12 +114,12 @@ final class Lag {
 
   private boolean isBehind(SliceSender sender) {
     long next = nextOf(sender);
-    return next < delivery.lane.end()
-        && context.logMillis() - delivery.lane.index().millisAt(next) > BEHIND_MILLIS;
+    return next < groupLane.lane.end()
+        && context.logMillis() - groupLane.lane.index().millisAt(next) > BEHIND_MILLIS;
   }
 
   long messages() {
-    List<SliceSender> senders = delivery.senders();
+    List<SliceSender> senders = slices.senders();
     double total = senders.stream().mapToDouble(sender -> sender.share.value()).sum();
     double lag = 0;
     for (SliceSender sender : senders) {
@@ -119,9 +130,9 @@ final class Lag {
       lag +=
           whole
               ? counted
-              : Math.max((double) counted, (delivery.lane.end() - nextOf(sender)) * share);
+              : Math.max((double) counted, (groupLane.lane.end() - nextOf(sender)) * share);
     }
-    for (ParkedSubKey parked : delivery.cursor().parking().subKeys()) {
+    for (ParkedSubKey parked : groupLane.cursor().parking().subKeys()) {
       lag += counts.isEmpty() ? 0 : counted(Subject.of(parked), parked.offset());
       lag += parked.state() == ParkedSubKey.State.PARKED ? 0 : parked.letters() - parked.replayed();
     }
@@ -131,11 +142,11 @@ final class Lag {
   /** The age of the oldest of those that are in the lane. */
   long millis() {
     long now = context.logMillis();
-    long offset = delivery.senders().stream().mapToLong(this::nextOf).min().orElseThrow();
-    long oldest = offset < delivery.lane.end() ? delivery.backlog.millisAt(offset) : now;
-    for (ParkedSubKey parked : delivery.cursor().parking().subKeys()) {
+    long offset = slices.senders().stream().mapToLong(this::nextOf).min().orElseThrow();
+    long oldest = offset < groupLane.lane.end() ? backlog.millisAt(offset) : now;
+    for (ParkedSubKey parked : groupLane.cursor().parking().subKeys()) {
       if (!counts.isEmpty() && counted(Subject.of(parked), parked.offset()) > 0) {
-        oldest = Math.min(oldest, delivery.lane.index().millisAt(parked.offset()));
+        oldest = Math.min(oldest, groupLane.lane.index().millisAt(parked.offset()));
       }
     }
     // The times of two eras cannot be subtracted, so that age is a lower bound.
@@ -150,6 +161,6 @@ final class Lag {
 
   /** What lies before the group's start will be skipped, and is not lag. */
   private long nextOf(SliceSender sender) {
-    return Math.max(sender.handled(), delivery.start.offset());
+    return Math.max(sender.handled(), groupLane.start.offset());
   }
 }

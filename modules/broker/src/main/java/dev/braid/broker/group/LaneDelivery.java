@@ -1,36 +1,35 @@
 package dev.braid.broker.group;
 
+import static dev.braid.protocol.Invariant.check;
+
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Slice;
 import dev.braid.broker.lead.Cuts;
 import dev.braid.broker.lead.LeaderContext;
-import dev.braid.broker.storage.PageReader;
-import dev.braid.broker.storage.TimeSearch;
 import dev.braid.protocol.Backoff;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.port.Clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One group's reading of one lane: a sender for each slice of its cursor, and the changing of those
  * slices.
  */
-final class LaneDelivery {
-  private static final Logger LOG = LoggerFactory.getLogger(LaneDelivery.class);
+final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
   private static final long NO_STOP = Long.MAX_VALUE;
 
   /** How long the quicker slices may wait for the slower, in order to rejoin. */
@@ -38,12 +37,11 @@ final class LaneDelivery {
 
   final Lane lane;
   final GroupInfo group;
+  final GroupLane groupLane;
   final BacklogReader backlog;
-  final long sinceMillis;
   final Failures failures;
   final DeadLetters deadLetters;
   final Lag lag;
-  final DeliveryTraces traces;
 
   /**
    * The parents that the group is not yet known to have finished, or whose parked sub-keys wait for
@@ -62,8 +60,7 @@ final class LaneDelivery {
 
   private final LeaderContext context;
   private final WorkerRegistry registry;
-  private final PageReader reader;
-  final TimeSearch start;
+  private final DeadLetterTopics topics;
   private final Map<Range, Double> plannedShares = new HashMap<>();
   private List<SliceSender> senders = List.of();
   private long stopAt = NO_STOP;
@@ -87,18 +84,16 @@ final class LaneDelivery {
       GroupInfo group) {
     this.context = context;
     this.registry = registry;
-    this.reader = new PageReader(context.replica());
-    this.backlog =
-        new BacklogReader(context, this, new StretchReader(context.replica(), registry), throttle);
+    this.topics = topics;
     this.lane = lane;
     this.group = group;
-    this.sinceMillis = cursor().sinceMillis();
-    this.start = new TimeSearch(reader, lane, sinceMillis);
-    this.failures = new Failures(context, this, registry);
-    this.deadLetters = new DeadLetters(context, this, topics);
-
-    this.lag = new Lag(context, this);
-    this.traces = new DeliveryTraces(context);
+    this.groupLane = new GroupLane(context, registry, topics, lane, group);
+    this.backlog =
+        new BacklogReader(
+            context, groupLane, this, new StretchReader(context.replica(), registry), throttle);
+    this.deadLetters = new DeadLetters(context, groupLane, this, topics);
+    this.failures = new Failures(context, groupLane, this, deadLetters, registry);
+    this.lag = new Lag(context, groupLane, this, failures, backlog);
     if (!cursor().released()) {
       waitingFor.addAll(lane.info().parents());
       cursor().inheritedFrom().forEach(waitingFor::remove);
@@ -107,22 +102,20 @@ final class LaneDelivery {
   }
 
   GroupMembers members() {
-    return registry.members(group);
-  }
-
-  PageReader reader() {
-    return reader;
+    return groupLane.members();
   }
 
   Cursor cursor() {
-    return lane.cursor(group.id());
+    return groupLane.cursor();
   }
 
-  List<SliceSender> senders() {
+  @Override
+  public List<SliceSender> senders() {
     return senders;
   }
 
-  SliceSender senderAt(long position) {
+  @Override
+  public SliceSender senderAt(long position) {
     int index = 0;
     while (senders.get(index).range.end() <= position) {
       index++;
@@ -130,8 +123,8 @@ final class LaneDelivery {
     return senders.get(index);
   }
 
-  /** How many slices have a single position. */
-  long isolatedSlices() {
+  @Override
+  public long isolatedSlices() {
     return senders.stream().filter(sender -> sender.range.width() == 1).count();
   }
 
@@ -149,17 +142,8 @@ final class LaneDelivery {
     return !cursor().holds().isEmpty();
   }
 
-  /** Whether the lane is sealed, and this node's metadata lets the group pass stuck sub-keys. */
-  boolean mayPass() {
-    return lane.isSealed()
-        && context
-            .metadata()
-            .group(group.topic(), group.name())
-            .filter(GroupInfo::passesStuck)
-            .isPresent();
-  }
-
-  boolean isReleased() {
+  @Override
+  public boolean isReleased() {
     return waitingFor.isEmpty() && (!mayInheritParking || cursor().released());
   }
 
@@ -167,12 +151,14 @@ final class LaneDelivery {
    * Not before its parents are finished, nor while a group that it replaces may hold leases or have
    * calls under way.
    */
-  boolean maySend() {
+  @Override
+  public boolean maySend() {
     return hasStarted() && isReleased();
   }
 
   /** Dead letters are older than all of the lane's messages, and replaying them makes room. */
-  boolean mayReplay() {
+  @Override
+  public boolean mayReplay() {
     return hasStarted() && (isReleased() || hasInheritedInPart());
   }
 
@@ -186,25 +172,42 @@ final class LaneDelivery {
     return started && lane.role() != TopicRole.STANDBY;
   }
 
-  /**
-   * Whether the group is done, by committed progress, with this range of the lane and with all its
-   * ancestors.
-   */
-  boolean hasFinished(Range range) {
+  @Override
+  public boolean hasFinished(Range range) {
     return lane.isSealed()
         && isReleased()
         && cursor().hasReached(lane.end(), range)
         && !cursor().isHeld(range);
   }
 
-  /** The offset up to which slices are sent. */
-  long limit() {
+  @Override
+  public long limit() {
     return Math.min(stopAt, lane.end());
   }
 
-  /** Whether something happens as soon as the slices reach {@link #limit}. */
-  boolean isWaitedOn() {
+  @Override
+  public boolean isWaitedOn() {
     return lane.isSealed() || stopAt != NO_STOP;
+  }
+
+  @Override
+  public boolean isHeldBack(SliceSender sender) {
+    return failures.isHeldBack(sender);
+  }
+
+  @Override
+  public int attemptsOf(SliceSender sender) {
+    return failures.attemptsOf(sender);
+  }
+
+  @Override
+  public long aloneBelow(SliceSender sender) {
+    return failures.aloneBelow(sender);
+  }
+
+  @Override
+  public void onPagesLost() {
+    backlog.onPagesLost();
   }
 
   /** Brings the senders into line with the cursor. */
@@ -226,13 +229,15 @@ final class LaneDelivery {
 
   private SliceSender newSender(Slice slice, boolean inherited) {
     if (cursor().isHeld(slice.range())) {
-      return new HeldSender(context, this, slice);
+      return new HeldSender(context, groupLane, this, slice);
     }
     Double planned = plannedShares.remove(slice.range());
     double share = planned == null ? 1.0 / cursor().slices().size() : planned;
-    return deadLetters
-        .replaySenderOf(slice, inherited)
-        .orElseGet(() -> new SliceSender(context, this, slice, share, inherited));
+    Optional<ParkedSubKey> replaying = cursor().parking().replayingIn(slice.range());
+    check(replaying.isEmpty() || slice.range().width() == 1, "a replay has a slice of its own");
+    return replaying.isPresent()
+        ? new ReplaySender(context, groupLane, this, slice, inherited, replaying.get(), topics)
+        : new SliceSender(context, groupLane, this, slice, share, inherited);
   }
 
   static void end(List<SliceSender> ended, Map<Long, SliceSender> byGrant, Recalls recalls) {
@@ -245,7 +250,8 @@ final class LaneDelivery {
   }
 
   /** Sends what credit allows. */
-  void pump() {
+  @Override
+  public void pump() {
     boolean needsDisk = false;
     for (SliceSender sender : senders) {
       sender.pump();
@@ -296,15 +302,13 @@ final class LaneDelivery {
     }
   }
 
-  void move(SliceSender sender, long worker) {
+  @Override
+  public void move(SliceSender sender, long worker) {
     replace(sender, List.of(new Cuts.Piece(sender.range, sender.share.value())), List.of(worker));
   }
 
-  /**
-   * Gives a range a slice of its own, for this worker. The rest stays with the sender's worker,
-   * unless that has returned it.
-   */
-  void isolate(SliceSender sender, Range isolated, long worker) {
+  @Override
+  public void isolate(SliceSender sender, Range isolated, long worker) {
     Range range = sender.range;
     long ofRest = sender.isActive() ? sender.worker : 0;
     long[] bounds =
@@ -323,8 +327,8 @@ final class LaneDelivery {
         pieces.stream().map(it -> it.range().overlaps(isolated) ? worker : ofRest).toList());
   }
 
-  /** Gives up replacing a slice, if its worker still has it. */
-  void keep(SliceSender sender) {
+  @Override
+  public void keep(SliceSender sender) {
     List<Slice> planned = sender.successors();
     sender.cancelRecall();
     if (sender.isActive()) {
@@ -333,8 +337,9 @@ final class LaneDelivery {
     }
   }
 
-  /** Takes a slice back from its worker, and then proposes a command that includes its reslice. */
-  void regrant(SliceSender sender, Function<Command.Reslice, Command> command, Runnable committed) {
+  @Override
+  public void regrant(
+      SliceSender sender, Function<Command.Reslice, Command> command, Runnable committed) {
     sender.amendment = new Amendment(command, committed);
     move(sender, 0);
   }
@@ -413,16 +418,6 @@ final class LaneDelivery {
           .proposals()
           .hurry(amendment.command().apply(reslice), _ -> amendment.committed().run());
     }
-  }
-
-  /** Logs an exception to the group's promises. Keys and errors come from clients. */
-  void audit(String event) {
-    LOG.warn(
-        "AUDIT: in group {} ({}), lane {}, {}",
-        group.name(),
-        group.id(),
-        lane.id(),
-        event.replaceAll("\\p{Cntrl}", " "));
   }
 
   NodeReport.OfCursor report() {

@@ -88,7 +88,7 @@ final class ParentGate {
 
   /** At each tick. A lane is passed once all that is left of it is stuck or held. */
   void passIfStuck(LaneDelivery parent) {
-    if (!parent.mayPass() || parent.cursor().passed() || !parent.cursor().released()) {
+    if (!parent.groupLane.mayPass() || parent.cursor().passed() || !parent.cursor().released()) {
       return;
     }
     boolean onlyStuck =
@@ -101,7 +101,7 @@ final class ParentGate {
     if (onlyStuck && !parent.hasFinished(Range.ALL) && !parent.passProposed) {
       parent.passProposed = true;
       context.mark("group.passed");
-      parent.audit("the children go on without the sub-keys that are stuck");
+      parent.groupLane.audit("the children go on without the sub-keys that are stuck");
       context.proposals().hurry(new Command.Pass(parent.lane.id(), parent.group.id()), _ -> {});
     }
   }

@@ -36,6 +36,8 @@ final class Rebalancer {
   /** In one round, all the logs together make one move for this many workers. */
   private static final int WORKERS_PER_MOVE = 4;
 
+  private record Movable(LaneDelivery delivery, SliceSender sender) {}
+
   private final LeaderContext context;
   private final Balancer balancer;
   private final Random random;
@@ -52,28 +54,28 @@ final class Rebalancer {
       return;
     }
     nextRoundAt = context.nanos() + PERIOD_NANOS + random.nextLong(PERIOD_NANOS);
-    List<SliceSender> senders = movable(deliveries);
+    List<Movable> slices = movable(deliveries);
     int moves = 0;
-    for (SliceSender sender : senders) {
-      moves += isAllowed(sender, moves) && moveWhole(sender) ? 1 : 0;
+    for (Movable it : slices) {
+      moves += isAllowed(it.sender, moves) && moveWhole(it.delivery, it.sender) ? 1 : 0;
     }
-    for (SliceSender sender : senders) {
-      moves += isAllowed(sender, moves) && moveHalf(sender) ? 1 : 0;
+    for (Movable it : slices) {
+      moves += isAllowed(it.sender, moves) && moveHalf(it.delivery, it.sender) ? 1 : 0;
     }
   }
 
   /** Those of the most strained workers first. */
-  private List<SliceSender> movable(List<LaneDelivery> deliveries) {
-    List<SliceSender> senders =
+  private List<Movable> movable(List<LaneDelivery> deliveries) {
+    List<Movable> slices =
         deliveries.stream()
             .filter(delivery -> !delivery.lane.isSealed() && !sharesReads(delivery))
-            .flatMap(delivery -> delivery.senders().stream())
-            .filter(sender -> !sender.hasStraggler() && sender.member() != null)
-            .filter(sender -> context.nanos() - sender.createdAt >= PERIOD_NANOS)
+            .flatMap(delivery -> delivery.senders().stream().map(it -> new Movable(delivery, it)))
+            .filter(it -> !it.sender.hasStraggler() && it.sender.member() != null)
+            .filter(it -> context.nanos() - it.sender.createdAt >= PERIOD_NANOS)
             .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(senders, random);
-    senders.sort(Comparator.comparingDouble(sender -> -Math.max(STRAINED, sender.member().load())));
-    return senders;
+    Collections.shuffle(slices, random);
+    slices.sort(Comparator.comparingDouble(it -> -Math.max(STRAINED, it.sender.member().load())));
+    return slices;
   }
 
   /** Workers that share a backlog on disk look idle while they wait for each other. */
@@ -84,33 +86,33 @@ final class Rebalancer {
 
   private boolean isAllowed(SliceSender sender, int moves) {
     int logs = context.metadata().logs().size();
-    return moves <= sender.delivery.members().size() / (WORKERS_PER_MOVE * logs)
+    return moves <= sender.groupLane.members().size() / (WORKERS_PER_MOVE * logs)
         && sender.isActive()
         && sender.member() != null;
   }
 
-  private boolean moveWhole(SliceSender sender) {
+  private boolean moveWhole(LaneDelivery delivery, SliceSender sender) {
     Member from = sender.member();
     double load = balancer.loadOf(sender);
     if (from.slices() < 2) {
       return false;
     }
-    Optional<Member> to = relief(sender, load).or(() -> withFewerSlices(sender, load));
+    Optional<Member> to = relief(sender, load).or(() -> withFewerSlices(delivery, sender, load));
     if (to.isPresent()) {
       from.promise(-load, -1, context.nanos());
       to.get().promise(load, 1, context.nanos());
       context.mark("group.moved");
-      sender.delivery.move(sender, to.get().id());
+      delivery.move(sender, to.get().id());
     }
     return to.isPresent();
   }
 
-  private boolean moveHalf(SliceSender sender) {
+  private boolean moveHalf(LaneDelivery delivery, SliceSender sender) {
     double load = balancer.loadOf(sender);
     if (sender.member().load() <= FULL || load < LEAST_TO_HALVE) {
       return false;
     }
-    return relief(sender, load / 2).filter(to -> balancer.halve(sender, to)).isPresent();
+    return relief(sender, load / 2).filter(to -> balancer.halve(delivery, sender, to)).isPresent();
   }
 
   /** A worker that should take this much load from the sender's. */
@@ -121,7 +123,7 @@ final class Rebalancer {
     }
     double limit = from > FULL ? Math.max(FULL, Math.min(1, from) - CLEARLY) : from - CLEARLY;
     List<Member> fit =
-        sender.delivery.members().live().stream().filter(it -> it.busy() + load < limit).toList();
+        sender.groupLane.members().live().stream().filter(it -> it.busy() + load < limit).toList();
     return fit.isEmpty()
         ? Optional.empty()
         : random
@@ -135,13 +137,13 @@ final class Rebalancer {
    * backlog would only fill the other worker, and {@link Failures} chooses where a failing message
    * goes.
    */
-  private Optional<Member> withFewerSlices(SliceSender sender, double load) {
+  private Optional<Member> withFewerSlices(LaneDelivery delivery, SliceSender sender, double load) {
     Member from = sender.member();
-    if (sender.workNanos() >= PERIOD_NANOS || sender.delivery.isStuck()) {
+    if (sender.workNanos() >= PERIOD_NANOS || delivery.isStuck()) {
       return Optional.empty();
     }
     return sender
-        .delivery
+        .groupLane
         .members()
         .light(context.metadata().logs().size(), random)
         .filter(to -> random.nextInt(from.slices()) < (from.slices() - to.slices()) / 2)

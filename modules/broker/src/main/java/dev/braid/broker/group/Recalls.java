@@ -51,8 +51,8 @@ final class Recalls {
     }
     List<GroupInfo> held =
         byGrant.values().stream()
-            .filter(sender -> sender.delivery.cursor() == null)
-            .map(sender -> sender.delivery.group)
+            .filter(sender -> sender.groupLane.cursor() == null)
+            .map(sender -> sender.groupLane.group)
             .distinct()
             .toList();
     return context.metadata().departures().stream()

@@ -41,20 +41,21 @@ final class ReplaySender extends SliceSender {
 
   ReplaySender(
       LeaderContext context,
-      LaneDelivery delivery,
+      GroupLane groupLane,
+      SliceOwner delivery,
       Slice slice,
       boolean inherited,
       ParkedSubKey parked,
       DeadLetterTopics topics) {
-    super(context, delivery, slice, 0, inherited);
+    super(context, groupLane, delivery, slice, 0, inherited);
     this.context = context;
     this.parkedId = parked.id();
-    this.reader = new DeadLetterReader(context, delivery, topics);
+    this.reader = new DeadLetterReader(context, groupLane, topics);
     this.replayed = parked.replayed();
   }
 
   ParkedSubKey parked() {
-    return delivery.cursor().parking().find(parkedId).orElseThrow();
+    return groupLane.cursor().parking().find(parkedId).orElseThrow();
   }
 
   @Override
@@ -72,12 +73,12 @@ final class ReplaySender extends SliceSender {
     received = replayed;
     return new Reply.Assign(
         grant,
-        delivery.group.id(),
+        groupLane.group.id(),
         Delivery.REPLAYED,
         range,
         replayed,
-        delivery.failures.attemptsOf(this),
-        delivery.failures.aloneBelow(this),
+        delivery.attemptsOf(this),
+        delivery.aloneBelow(this),
         List.of());
   }
 
@@ -87,14 +88,14 @@ final class ReplaySender extends SliceSender {
       received = Math.max(received, nowReceived);
       if (nowHandled > replayed) {
         replayed = nowHandled;
-        delivery.deadLetters.propose(new Parking.Replayed(parkedId, replayed), () -> {});
+        groupLane.propose(new Parking.Replayed(parkedId, replayed), () -> {});
       }
     }
   }
 
   @Override
   Command skipping(Command.Reslice reslice) {
-    return delivery.deadLetters.with(reslice, new Parking.Replayed(parkedId, replayed + 1));
+    return groupLane.with(reslice, new Parking.Replayed(parkedId, replayed + 1));
   }
 
   @Override
@@ -110,20 +111,16 @@ final class ReplaySender extends SliceSender {
     if (isComplete(parked)) {
       context.mark("group.unparked");
       delivery.regrant(
-          this,
-          reslice -> delivery.deadLetters.with(reslice, new Parking.Unpark(parkedId)),
-          () -> {});
+          this, reslice -> groupLane.with(reslice, new Parking.Unpark(parkedId)), () -> {});
     } else if (reader.hasGivenUp()) {
       String error = "dead letter " + replayed + " is no longer in the dead-letter topic";
       delivery.regrant(
           this,
-          reslice ->
-              delivery.deadLetters.with(
-                  reslice, new Parking.Park(parked.subKey(), handled(), error)),
+          reslice -> groupLane.with(reslice, new Parking.Park(parked.subKey(), handled(), error)),
           () -> {});
     } else if (page == null && replayed < parked.letters()) {
       reader.seek(parked, replayed, this::onFound);
-    } else if (page != null && announce() && isDueToSend() && !delivery.failures.isHeldBack(this)) {
+    } else if (page != null && announce() && isDueToSend() && !delivery.isHeldBack(this)) {
       sentTo = member().client();
       sentAt = context.nanos();
       sentTo.send(new Reply.Deliver(grant, page, true));
@@ -132,15 +129,13 @@ final class ReplaySender extends SliceSender {
 
   /** Or the group would seem to be owed all of the lane since, and be stopped for its lag. */
   private void passEmptyOffsets() {
-    long end = delivery.lane.end();
+    long end = groupLane.lane.end();
     if (context.nanos() >= scanAt && handled < end && hasLagLimit()) {
       scanAt = Long.MAX_VALUE;
-      delivery
-          .reader()
-          .read(
-              delivery.lane,
-              PageRequest.onePage(delivery.lane.id(), range, handled, end, delivery.sinceMillis),
-              pages -> onScanned(pages.found().map(Pages::first), end));
+      groupLane.reader.read(
+          groupLane.lane,
+          PageRequest.onePage(groupLane.lane.id(), range, handled, end, groupLane.sinceMillis),
+          pages -> onScanned(pages.found().map(Pages::first), end));
     }
   }
 
@@ -148,7 +143,7 @@ final class ReplaySender extends SliceSender {
     return context
         .lanes()
         .catalog()
-        .group(delivery.group.id())
+        .group(groupLane.group.id())
         .filter(it -> it.hold().isLimited())
         .isPresent();
   }

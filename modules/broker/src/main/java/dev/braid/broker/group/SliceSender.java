@@ -1,7 +1,5 @@
 package dev.braid.broker.group;
 
-import static dev.braid.protocol.Invariant.check;
-
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Slice;
@@ -20,11 +18,6 @@ import java.util.Optional;
 /**
  * The sending of one slice to its worker, under credit and a lease.
  *
- * <pre>
- * ACTIVE ◀─recall──▶ RECALLING ──onReturn──▶ RETURNED
- *    any of these ──onReplaced──▶ REPLACED;  ACTIVE ──onReturn──▶ RETURNED
- * </pre>
- *
  * <p>A slice changes hands only once it is vacant: its worker has returned it, or has been silent
  * for a whole lease. So a live worker keeps it until its calls have ended or timed out. Leases
  * answer only statuses that came while this node was known to lead, and a new leader waits out a
@@ -33,18 +26,6 @@ import java.util.Optional;
 sealed class SliceSender permits ReplaySender, HeldSender {
   /** A day. More makes no difference to any decision, and sums of it cannot overflow. */
   private static final long MOST_WORK_NANOS = 86_400 * Clock.SECOND;
-
-  private enum State {
-    ACTIVE,
-
-    /** It has been asked back. Its worker is still leased it, and sent pages, until it answers. */
-    RECALLING,
-
-    RETURNED,
-
-    /** Its successors have been proposed, or its group has been dropped. */
-    REPLACED
-  }
 
   private static final long ANNOUNCE_NANOS = 20 * Clock.MILLISECOND;
 
@@ -59,19 +40,16 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   final Range range;
   final long worker;
   private final LeaderContext context;
-  final LaneDelivery delivery;
+  final GroupLane groupLane;
+  protected final SliceOwner delivery;
   final long createdAt;
   final Credit credit = new Credit();
 
   final ShareEstimate share;
   private final SliceLease lease;
+  private final Handover handover = new Handover();
   private final Revocation revocation = new Revocation();
   final ResendTimer resendTimer = new ResendTimer();
-
-  private State state = State.ACTIVE;
-
-  /** The slices that are to replace it, whose offsets are yet to be known. Empty while active. */
-  private List<Slice> successors = List.of();
 
   /** The highest offset that has been proposed as its progress. */
   private long committed;
@@ -125,8 +103,14 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   private int reads;
 
   SliceSender(
-      LeaderContext context, LaneDelivery delivery, Slice slice, double share, boolean inherited) {
+      LeaderContext context,
+      GroupLane groupLane,
+      SliceOwner delivery,
+      Slice slice,
+      double share,
+      boolean inherited) {
     this.context = context;
+    this.groupLane = groupLane;
     this.delivery = delivery;
     this.grant = slice.grant();
     this.range = slice.range();
@@ -136,25 +120,25 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     this.handled = slice.offset();
     this.committed = handled;
     this.consumed = handled;
-    this.mostSent = delivery.lane.end();
+    this.mostSent = groupLane.lane.end();
     this.lease = new SliceLease(inherited && worker != 0, context.nanos());
   }
 
   /** Null if it has no worker, or that worker is not known here. */
   Member member() {
-    return delivery.members().member(worker);
+    return groupLane.members().member(worker);
   }
 
   boolean isActive() {
-    return state == State.ACTIVE;
+    return handover.isActive();
   }
 
   boolean isReplaced() {
-    return state == State.REPLACED;
+    return handover.isReplaced();
   }
 
   List<Slice> successors() {
-    return successors;
+    return handover.successors();
   }
 
   /** Everything below this offset is done with. */
@@ -176,29 +160,26 @@ sealed class SliceSender permits ReplaySender, HeldSender {
 
   /** Chooses its successors, and asks its worker for it. */
   void recall(List<Slice> next) {
-    check(successors.isEmpty() && state != State.REPLACED, "a slice is recalled once");
-    successors = next;
-    state = state == State.ACTIVE ? State.RECALLING : state;
+    handover.recall(next);
     revoke();
   }
 
   /** Leaves it with its worker after all, unless that has returned it or it is to be amended. */
   void cancelRecall() {
-    if (state == State.RECALLING && amendment == null && client != null) {
-      state = State.ACTIVE;
-      successors = List.of();
+    if (handover.isRecalling() && amendment == null && client != null) {
+      handover.cancelRecall();
       assignTo(client);
     }
   }
 
   void onReplaced() {
-    state = State.REPLACED;
+    handover.onReplaced();
   }
 
   /** At each tick. A worker that is still heard from may be in a call, whatever its lease says. */
   void watchWorker() {
     // A live group's slice is replaced only once all that it was sent has been handled.
-    lease.watch(isReplaced() && delivery.cursor() != null ? null : member(), context.nanos());
+    lease.watch(isReplaced() && groupLane.cursor() != null ? null : member(), context.nanos());
   }
 
   boolean isVacant() {
@@ -219,7 +200,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     return (long)
         Math.min(
             MOST_WORK_NANOS,
-            (delivery.lane.end() - from) * share.value() * delivery.members().costNanos());
+            (groupLane.lane.end() - from) * share.value() * groupLane.members().costNanos());
   }
 
   /**
@@ -237,7 +218,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   boolean announce() {
     Member member = member();
     if (member == null
-        || (state != State.ACTIVE && state != State.RECALLING)
+        || (!isActive() && !handover.isRecalling())
         || !member.isConnected(context.nanos())) {
       return false;
     } else if (client != member.client()) {
@@ -260,13 +241,13 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   Reply.Assign assignment() {
     return new Reply.Assign(
         grant,
-        delivery.group.id(),
-        delivery.lane.id(),
+        groupLane.group.id(),
+        groupLane.lane.id(),
         range,
         handled,
-        delivery.failures.attemptsOf(this),
-        delivery.failures.aloneBelow(this),
-        delivery.deadLetters.parkedIn(range));
+        delivery.attemptsOf(this),
+        delivery.aloneBelow(this),
+        groupLane.parkedIn(range));
   }
 
   /** The offset of its oldest unhandled message, as its worker numbers them. */
@@ -293,7 +274,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
 
   void revoke() {
     Member member = member();
-    if (member != null && state != State.RETURNED) {
+    if (member != null && !handover.isReturned()) {
       revocation.send(member.client(), grant, context.nanos());
     }
   }
@@ -330,7 +311,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
         returned
             .overtaken()
             .filter(it -> !disbelieved && range.contains(it.position()) && it.offset() <= mostSent);
-    state = State.RETURNED;
+    handover.onReturned();
     lease.onReturn();
   }
 
@@ -342,7 +323,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
       rewindTo(received);
     } else if (received < sent && reads == 0 && resendTimer.expire(context.nanos())) {
       context.mark("group.resent");
-      delivery.backlog.onPagesLost();
+      delivery.onPagesLost();
       rewindTo(received);
     }
   }
@@ -361,20 +342,20 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     if (!delivery.maySend()
         || !announce()
         || !member().status().taking()
-        || delivery.failures.isHeldBack(this)) {
+        || delivery.isHeldBack(this)) {
       return;
     }
     long limit = delivery.limit();
     credit.setLimit(member().status().creditBytes());
-    PageReader reader = delivery.reader();
-    while (scanned() < limit && reader.isInMemory(delivery.lane, scanned())) {
+    PageReader reader = groupLane.reader;
+    while (scanned() < limit && reader.isInMemory(groupLane.lane, scanned())) {
       if (!hasRoom()) {
         return;
       }
       var request =
           new PageRequest(
-              delivery.lane.id(), List.of(range), sent, limit, delivery.sinceMillis, pageBytes());
-      Pages pages = reader.fromMemory(delivery.lane, request, scanned());
+              groupLane.lane.id(), List.of(range), sent, limit, groupLane.sinceMillis, pageBytes());
+      Pages pages = reader.fromMemory(groupLane.lane, request, scanned());
       share.count(pages.messages(), pages.to() - scanned());
       if (pages.messages() > 0) {
         deliver(pages.first());
@@ -390,7 +371,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
       flush();
     }
     if (delivery.isWaitedOn() && sent == limit && handled < limit && urgedAt != limit) {
-      deliver(new Page(delivery.lane.id(), limit, limit, new byte[0]));
+      deliver(new Page(groupLane.lane.id(), limit, limit, new byte[0]));
     }
   }
 
@@ -401,7 +382,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   /** Tells the worker of offsets that held nothing for it, so that its progress can pass them. */
   private void flush() {
     if (emptyTo > sent && announce()) {
-      deliver(new Page(delivery.lane.id(), sent, emptyTo, new byte[0]));
+      deliver(new Page(groupLane.lane.id(), sent, emptyTo, new byte[0]));
     }
   }
 
@@ -414,7 +395,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   private void deliver(Page page) {
     boolean urgent = delivery.isWaitedOn() && page.to() == delivery.limit();
     urgedAt = urgent ? page.to() : urgedAt;
-    client.send(new Reply.Deliver(grant, page, urgent, delivery.traces.onSent(range, page)));
+    client.send(new Reply.Deliver(grant, page, urgent, groupLane.traces.onSent(range, page)));
     count(page.to(), page.items().length);
   }
 

@@ -1,0 +1,115 @@
+package dev.braid.broker.group;
+
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Cursor;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.Parking;
+import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.storage.PageReader;
+import dev.braid.broker.storage.TimeSearch;
+import dev.braid.protocol.model.DeadLetterPolicy;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.SubKey;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A group and a lane, as the lane's leader has them. Every part of a {@link LaneDelivery} works
+ * from this, and it knows none of those parts.
+ */
+final class GroupLane {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupLane.class);
+
+  final Lane lane;
+  final GroupInfo group;
+  final long sinceMillis;
+  final PageReader reader;
+  final TimeSearch start;
+  final DeliveryTraces traces;
+  private final LeaderContext context;
+  private final WorkerRegistry registry;
+  private final DeadLetterTopics topics;
+
+  GroupLane(
+      LeaderContext context,
+      WorkerRegistry registry,
+      DeadLetterTopics topics,
+      Lane lane,
+      GroupInfo group) {
+    this.context = context;
+    this.registry = registry;
+    this.topics = topics;
+    this.lane = lane;
+    this.group = group;
+    this.sinceMillis = cursor().sinceMillis();
+    this.reader = new PageReader(context.replica());
+    this.start = new TimeSearch(reader, lane, sinceMillis);
+    this.traces = new DeliveryTraces(context);
+  }
+
+  GroupMembers members() {
+    return registry.members(group);
+  }
+
+  Cursor cursor() {
+    return lane.cursor(group.id());
+  }
+
+  /** Whether the lane is sealed, and this node's metadata lets the group pass stuck sub-keys. */
+  boolean mayPass() {
+    return lane.isSealed()
+        && context
+            .metadata()
+            .group(group.topic(), group.name())
+            .filter(GroupInfo::passesStuck)
+            .isPresent();
+  }
+
+  /** As this node's metadata has it. Only its attempts ever change. */
+  Optional<DeadLetterPolicy> deadLetterPolicy() {
+    return context
+        .metadata()
+        .group(group.topic(), group.name())
+        .filter(it -> it.id() == group.id())
+        .flatMap(GroupInfo::deadLetters);
+  }
+
+  /** The dead-letter topic's lanes for a sub-key, oldest first. */
+  List<LaneInfo> deadLetterLanesOf(ParkedSubKey parked) {
+    return deadLetterPolicy()
+        .map(it -> topics.lanesOf(it.topic(), parked.subKey().position()))
+        .orElse(List.of());
+  }
+
+  List<SubKey> parkedIn(Range range) {
+    return cursor().parking().within(range).stream().map(ParkedSubKey::subKey).toList();
+  }
+
+  /** A change that is to be applied together with a reslice. */
+  Command with(Command.Reslice reslice, Parking.Change change) {
+    return new Command.ChangeParking(lane.id(), group.id(), Optional.of(reslice), change);
+  }
+
+  void propose(Parking.Change change, Runnable committed) {
+    context
+        .proposals()
+        .hurry(
+            new Command.ChangeParking(lane.id(), group.id(), Optional.empty(), change),
+            _ -> committed.run());
+  }
+
+  /** Logs an exception to the group's promises. Keys and errors come from clients. */
+  void audit(String event) {
+    LOG.warn(
+        "AUDIT: in group {} ({}), lane {}, {}",
+        group.name(),
+        group.id(),
+        lane.id(),
+        event.replaceAll("\\p{Cntrl}", " "));
+  }
+}
