@@ -9,13 +9,10 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeStatus;
-import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -207,7 +204,8 @@ public final class ClusterMetadata {
    */
   public boolean isNews(Change change) {
     return switch (change) {
-      case Change.LogLed led -> log(led.log()).filter(log -> isNews(led, log)).isPresent();
+      case Change.LogLed led ->
+          log(led.log()).filter(log -> LeaderReports.isNews(led, log)).isPresent();
       case Change.Arbitrated it ->
           log(it.log()).filter(log -> arbitrations.isNews(log, it.request())).isPresent();
       case Change.NodeAdmitted it ->
@@ -225,15 +223,6 @@ public final class ClusterMetadata {
     TopicInfo topic = topics.get(groups.get(report.overtaken().group()).topic());
     return log(report.log()).filter(log -> log.term() == report.term()).isPresent()
         && !topic.settings().keepsMoreThan(report.settings());
-  }
-
-  private boolean isNews(Change.LogLed led, LogInfo log) {
-    if (Collections.disjoint(log.replicas(), led.voters())) {
-      return false; // The log has since been founded afresh.
-    }
-    // An earlier report may yet arrive, by another connection.
-    return led.term() > log.term()
-        || (led.term() == log.term() && led.membersIndex() > log.membersIndex());
   }
 
   public void apply(Change change) {
@@ -262,7 +251,7 @@ public final class ClusterMetadata {
               LogInfo.founding(placed.log(), placed.wanted()),
               (old, afresh) -> old.term() == 0 ? afresh : old.withWanted(placed.wanted()));
       case Change.LogLed led when isNews(led) ->
-          logs.put(led.log(), asLed(logs.get(led.log()), led));
+          logs.put(led.log(), LeaderReports.asLed(logs.get(led.log()), led, version));
       case Change.LanesSealed sealed when isNews(sealed) -> lineage.seal(sealed.seal());
       case Change.LaneRetired retired when isNews(retired) -> lineage.retire(retired.lane());
       case Change.Arbitrated it -> arbitrations.apply(logs.get(it.log()), it.request());
@@ -293,24 +282,6 @@ public final class ClusterMetadata {
   public boolean isRetired(int node, long incarnation) {
     return !nodes.containsKey(node)
         && new Admission(node, incarnation, Admission.RETIRED).equals(admissions.get(node));
-  }
-
-  private LogInfo asLed(LogInfo log, Change.LogLed led) {
-    List<ReplicaId> wanted = log.wanted().stream().map(it -> reconcile(it, log, led)).toList();
-    return new LogInfo(
-        log.id(), wanted, led.voters(), led.membersIndex(), led.leader(), led.term());
-  }
-
-  /**
-   * The controller may change its mind after the leader has acted. If the node that it wants has a
-   * voter already, that is the one to keep. If the voter that it wants back has been removed, that
-   * can return only as a new replica.
-   */
-  private ReplicaId reconcile(ReplicaId wanted, LogInfo log, Change.LogLed led) {
-    return led.voters().stream()
-        .filter(voter -> voter.node() == wanted.node())
-        .max(Comparator.naturalOrder())
-        .orElse(log.voters().contains(wanted) ? new ReplicaId(wanted.node(), version) : wanted);
   }
 
   private void changeCatalog(Change change) {

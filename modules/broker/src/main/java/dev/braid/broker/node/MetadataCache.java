@@ -13,10 +13,7 @@ import dev.braid.broker.controller.Broadcast;
 import dev.braid.broker.controller.Controller;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.codec.Format;
-import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.model.NodeInfo;
-import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.Set;
@@ -43,7 +40,6 @@ public final class MetadataCache {
   private static final long SETTLE_NANOS = 500 * Clock.MILLISECOND;
   private static final long TURN_NANOS = 100 * Clock.MILLISECOND;
   private static final int TURNS = 5;
-  private static final int FOUNDERS = 3;
 
   private final NodeContext node;
   private final ClusterMetadata metadata;
@@ -51,6 +47,7 @@ public final class MetadataCache {
   private final NodeFolder folder;
   private final CatalogGate gate;
   private final Offers offers;
+  private final ControllerSearch search;
   private final Reopening reopening = new Reopening();
   final SplitNews splits;
   final Founding founding;
@@ -64,7 +61,6 @@ public final class MetadataCache {
   private long answeredAt;
   private long beatAt;
   private boolean beatQueued;
-  private int turn;
   private long savedVersion;
   private long saveAt;
   private boolean saving;
@@ -81,6 +77,7 @@ public final class MetadataCache {
     this.folder = new NodeFolder(node);
     this.gate = new CatalogGate(metadata);
     this.offers = new Offers(node, this::isAnswered);
+    this.search = new ControllerSearch(node);
     this.splits = new SplitNews(node);
     this.founding = new Founding(node);
     this.oldCopies = new OldCopyCheck(node);
@@ -276,21 +273,7 @@ public final class MetadataCache {
     Set<Integer> targets = new TreeSet<>(List.of(controller()));
     gate.senders().forEach(targets::add);
     if (!isAnswered()) {
-      // Any node can say where the controller has gone, and pass on what it has heard from it.
-      metadata
-          .log(Ids.CONTROLLER_LOG)
-          .ifPresent(log -> log.replicas().forEach(replica -> targets.add(replica.node())));
-      List<Integer> known = node.peers().known();
-      targets.add(known.isEmpty() ? Ids.NO_NODE : known.get(Math.floorMod(turn, known.size())));
-      // The first seeds found a cluster, so they are the first to know of it.
-      List<Address> seeds = node.settings().seeds();
-      for (int i = 0; i < seeds.size(); i++) {
-        if (i < FOUNDERS
-            || i == FOUNDERS + Math.floorMod(node.id() + turn, seeds.size() - FOUNDERS)) {
-          node.peers().sendToAddress(seeds.get(i), heartbeat);
-        }
-      }
-      turn++;
+      search.widen(heartbeat, targets);
     }
     targets.forEach(target -> node.peers().send(target, heartbeat));
   }
@@ -336,7 +319,7 @@ public final class MetadataCache {
               heartbeat.node().address(), new PeerMessage.Fenced(fence.incarnationOf(from)));
     }
     if (!isAnswered()) {
-      passOnAddress(heartbeat);
+      search.passOnAddress(heartbeat);
     }
     replicas
         .controller()
@@ -355,26 +338,6 @@ public final class MetadataCache {
   private int controllerFor(PeerMessage.Heartbeat heartbeat) {
     boolean unproven = !isAnswered() && metadata.history().hasTermAfter(heartbeat.version());
     return unproven || controller() == node.id() ? Ids.NO_NODE : controller();
-  }
-
-  /** Two of the controller's replicas that have both moved could not otherwise find each other. */
-  private void passOnAddress(PeerMessage.Heartbeat heartbeat) {
-    NodeInfo sender = heartbeat.node();
-    List<Integer> holders =
-        metadata.log(Ids.CONTROLLER_LOG).stream()
-            .flatMap(log -> log.replicas().stream())
-            .map(ReplicaId::node)
-            .toList();
-    if (holders.contains(sender.id())
-        && metadata
-            .node(sender.id())
-            .filter(it -> !it.info().address().equals(sender.address()))
-            .isPresent()) {
-      var moved =
-          new PeerMessage.Introduce(
-              sender, fence.clusterId(), heartbeat.incarnation(), 0, 0, History.Point.START);
-      node.peers().sendToAll(holders, new PeerMessage.Moved(moved));
-    }
   }
 
   void passOn(int from, PeerMessage.PassOn message) {
