@@ -18,7 +18,7 @@ import io.microraft.transport.Transport;
 final class Outgoing implements Transport {
   private final ReplicaContext context;
   private final Raft raft;
-  private final Raft.Owner owner;
+  private final RaftOwner owner;
   private final Tail tail;
   private final RaftStorage storage;
   private final Followers followers;
@@ -28,7 +28,7 @@ final class Outgoing implements Transport {
   Outgoing(
       ReplicaContext context,
       Raft raft,
-      Raft.Owner owner,
+      RaftOwner owner,
       Tail tail,
       RaftStorage storage,
       Followers followers) {

@@ -2,11 +2,9 @@ package dev.braid.log.raft;
 
 import static dev.braid.protocol.Invariant.check;
 
-import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
-import dev.braid.log.Standing;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Commit;
 import dev.braid.log.store.Entry;
@@ -42,37 +40,10 @@ import java.util.concurrent.TimeoutException;
  * any two disks commit, and a leader's slow disk delays nothing.
  */
 public final class Raft {
-  /** What Raft asks of, and tells, its replica. */
-  public interface Owner {
-    /** Whether a candidate whose log ends there may have this replica's vote, or stand. */
-    boolean mayElect(ReplicaId candidate, Point last);
-
-    Standing standing();
-
-    DiskSpace space();
-
-    /** Whether its disk is free of the marker of a loss, which a new replica starts with. */
-    boolean isIntact();
-
-    /** Tells this replica's requests for votes from those that it made before a restart. */
-    long nonce();
-
-    /** Applied entries are committed, though after a restart MicroRaft does not yet know it. */
-    long appliedIndex();
-
-    /** The role, the leader or the commit index may have changed. */
-    void onChange();
-
-    /** The leader no longer has the entries that this replica lacks. */
-    void onGap(ReplicaId leader);
-
-    void onUnreadable(Entry entry);
-  }
-
   private final ReplicaContext context;
   private final Tail tail;
 
-  private final Owner owner;
+  private final RaftOwner owner;
   private final RaftScheduler scheduler;
   private final RaftStorage storage;
   private final RaftNodeImpl node;
@@ -88,7 +59,7 @@ public final class Raft {
   /** Null unless a learner has yet to acknowledge its promotion. */
   private Promotion promotion;
 
-  public Raft(ReplicaContext context, Tail tail, Archive archive, Owner owner) {
+  public Raft(ReplicaContext context, Tail tail, Archive archive, RaftOwner owner) {
     this.context = context;
     this.tail = tail;
 

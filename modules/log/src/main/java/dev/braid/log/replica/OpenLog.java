@@ -8,6 +8,7 @@ import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Standing;
 import dev.braid.log.raft.Raft;
+import dev.braid.log.raft.RaftOwner;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
@@ -25,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica from the time that its files have been read until they must be read again. */
-final class OpenLog implements Raft.Owner {
+final class OpenLog implements RaftOwner {
   private static final Logger LOG = LoggerFactory.getLogger(OpenLog.class);
 
   /** A leader whose disk is further behind than this stops taking entries. */
