@@ -1,5 +1,7 @@
 package dev.braid.broker.controller;
 
+import static dev.braid.protocol.Invariant.check;
+
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.History;
@@ -170,6 +172,7 @@ public final class Controller implements StateMachine {
 
   @Override
   public void restore(byte[] state, int format) {
+    check(leader == null, "the metadata that a leader decides against is not replaced");
     metadata = emptyDirectory();
     receipts = new Receipts();
     restarts.onApplied(List.of());
@@ -216,6 +219,7 @@ public final class Controller implements StateMachine {
 
   @Override
   public void onLeading() {
+    check(leader == null, "a term as leader ends before the next begins");
     leader =
         new ControllerLeader(node, replica, metadata, receipts, restarts, foundingNodes.getAsInt());
     onNews.run();

@@ -1,5 +1,7 @@
 package dev.braid.broker.controller;
 
+import static dev.braid.protocol.Invariant.check;
+
 import dev.braid.broker.RolledBackException;
 import dev.braid.broker.cluster.Adopted;
 import dev.braid.broker.cluster.Change;
@@ -460,6 +462,7 @@ final class ControllerLeader {
   }
 
   void onApplied() {
+    check(!deposed, "a deposed leader answers nothing as committed");
     if (behindANode) {
       throw new RolledBackException(Ids.CONTROLLER_LOG, "a node has a newer directory");
     }

@@ -1,5 +1,7 @@
 package dev.braid.broker.intake;
 
+import static dev.braid.protocol.Invariant.check;
+
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.load.Meter;
 import java.util.ArrayDeque;
@@ -40,5 +42,15 @@ final class LaneQueue<T> {
     messages += moreMessages;
     bytes += moreBytes;
     deferred += areDeferred ? moreMessages : 0;
+    check(
+        deferred >= 0 && deferred <= messages,
+        "only what is queued is deferred",
+        deferred,
+        messages);
+    check(
+        messages > 0 ? bytes > 0 : bytes == 0,
+        "a queue's bytes are those of its appends",
+        bytes,
+        messages);
   }
 }
