@@ -165,6 +165,9 @@ public interface Admin extends AutoCloseable {
   /** What a log has committed of a topic's lanes. It asks as {@link #writeStandby} does. */
   List<LaneState> inspectLanes(ClusterView view, int log, int topic);
 
+  /** What a log knows of a topic's named producers, for {@link StandbyWrite.Numbers}; likewise. */
+  List<byte[]> exportNumbers(ClusterView view, int log, int topic);
+
   /** Starts, or calls off, the moving of every replica off a node. */
   void drainNode(int node, boolean draining);
 

@@ -1,5 +1,6 @@
 package dev.braid.client;
 
+import java.util.ArrayList;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Founder;
@@ -264,6 +265,19 @@ final class BlockingAdmin implements Admin {
   public List<LaneState> inspectLanes(ClusterView view, int log, int topic) {
     var inspect = new Operation.InspectLanes(Ids.of(0, log), topic);
     return callLeader(view, inspect, Result.LaneStates.class).lanes();
+  }
+
+  @Override
+  public List<byte[]> exportNumbers(ClusterView view, int log, int topic) {
+    List<byte[]> pages = new ArrayList<>();
+    long from = 0;
+    do {
+      var export = new Operation.ExportNumbers(Ids.of(0, log), topic, from);
+      Result.Numbers page = callLeader(view, export, Result.Numbers.class);
+      pages.add(page.rows());
+      from = page.next();
+    } while (from != 0);
+    return pages;
   }
 
   private <T extends Result> T callLeader(

@@ -197,6 +197,7 @@ class AccessIT {
             new Operation.CreateTopic("mine.fenced-00000001", 1, TopicSettings.DEFAULT),
             new Operation.FollowGroup("pay.standby-00000001", "ledger", 1, true, false),
             new Operation.WriteStandby(vault, "pay.standby-00000001", List.of()),
+            new Operation.ExportNumbers(vault, lane("vault").topic(), 0),
             new Operation.InspectLanes(vault, lane("vault").topic()),
             new Operation.SplitLane(vault, 2),
             new Operation.MoveLane(vault, 1),

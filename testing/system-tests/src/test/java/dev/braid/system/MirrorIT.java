@@ -1,5 +1,6 @@
 package dev.braid.system;
 
+import dev.braid.client.NamedProducer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -160,6 +161,7 @@ class MirrorIT {
       try (Worker _ = from.braid.worker("pay", "ledger", ledger::addFirstDelivery)) {
         Process copier = startCopier(from, way.getLast());
         split(from);
+        replayOutbox(from);
         from.admin.alterTopic("pay", settings);
         release.succeed("mirror switch pay --wait 80s" + sites(from, way.getLast()), "");
         load.join();
@@ -173,6 +175,7 @@ class MirrorIT {
           .hasMessageContaining("already exists, as pay.fenced-");
     }
 
+    replayOutbox(east);
     assertThat(stored(east).ids).isEqualTo(sent.ids);
     assertThat(topicAt(east).settings()).isEqualTo(settings);
     GroupInfo audit = east.snapshot().group("pay", "audit");
@@ -314,6 +317,19 @@ class MirrorIT {
     }
     rounds.incrementAndGet();
     return saved;
+  }
+
+  /** All its rows, of which the last ten are new. */
+  private void replayOutbox(TestCluster site) {
+    var ids = sent.of("outbox");
+    var options = ProducerOptions.DEFAULT.withDeadline(Wait.LIMIT);
+    try (NamedProducer producer = site.braid.namedProducer("pay", "outbox", options)) {
+      for (int row = 0, old = ids.size(); row < old + 10; row++) {
+        var receipt = producer.send(row, Message.of("shop", "outbox", new byte[1])).join();
+        assertThat(receipt.isDuplicate()).isEqualTo(row < old);
+        ids.addIfAbsent(receipt.id());
+      }
+    }
   }
 
   private CompletableFuture<Void> sendUntilRefused(TestCluster site) {

@@ -15,6 +15,9 @@ record OwedSearch(Admin source, Admin standby) {
   /** The most offsets that one search reads at each site. */
   private static final long MOST_OFFSETS = 1_000_000;
 
+  /** The first read is short, since its first message may be all that is wanted. */
+  private static final long FIRST_OFFSETS = 64;
+
   /** An offset of the standby's lane, below which none of the doubt's messages is owed. */
   long firstOwed(Placement.Doubt doubt) {
     Span within = doubt.standby();
@@ -22,25 +25,31 @@ record OwedSearch(Admin source, Admin standby) {
         || doubt.owed().stream().mapToLong(it -> it.to() - it.from()).sum() > MOST_OFFSETS) {
       return within.from();
     }
+    // It is usually in its place already, which the first message at each site shows.
+    LongPredicate isFirstOwed = owedOf(doubt, false);
+    long next = firstIn(standby, within, _ -> true);
+    Span first = new Span(within.lane(), within.range(), next, Math.min(next + 1, within.to()));
+    return firstIn(standby, first, isFirstOwed) == next ? next : firstIn(standby, within, owedOf(doubt, true));
+  }
+
+  /** Knows all the owed messages, or only the first of each span. */
+  private LongPredicate owedOf(Placement.Doubt doubt, boolean all) {
     LongStream.Builder digests = LongStream.builder();
     for (Span span : doubt.owed()) {
-      firstIn(
-          source,
-          span,
-          digest -> {
+      firstIn(source, span, digest -> {
             digests.add(digest);
-            return false;
+            return !all;
           });
     }
     long[] owed = digests.build().sorted().toArray();
-    return firstIn(standby, within, digest -> Arrays.binarySearch(owed, digest) >= 0);
+    return digest -> Arrays.binarySearch(owed, digest) >= 0;
   }
 
   /** The offset of the first message whose digest passes the test, or else of the first unread. */
   private static long firstIn(Admin site, Span span, LongPredicate test) {
     long to = Math.min(span.to(), span.from() + MOST_OFFSETS);
     for (long from = span.from(); from < to; ) {
-      Page page = site.searchLane(span.lane(), span.range(), from, to);
+      Page page = site.searchLane(span.lane(), span.range(), from, from == span.from() ? Math.min(to, from + FIRST_OFFSETS) : to);
       if (page.to() <= from) {
         throw new BraidException(
             new Problem(Problem.Code.UNAVAILABLE, "a deposed leader answered for " + span));

@@ -1,5 +1,10 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.Ids;
+import java.util.stream.Gatherers;
+import java.util.function.Function;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.CopyKind;
@@ -12,6 +17,8 @@ import java.util.Optional;
 
 /** A topic at one site, as of one view of its cluster. */
 record SiteTopic(Admin admin, ClusterView view, TopicInfo topic) {
+  static final int CONCURRENT_LOGS = 64;
+
   /** By a new view, under whatever name it now has. */
   SiteTopic refreshed() {
     ClusterView now = admin.cluster();
@@ -34,6 +41,20 @@ record SiteTopic(Admin admin, ClusterView view, TopicInfo topic) {
   private BraidException gone() {
     return new BraidException(
         new Problem(Problem.Code.UNKNOWN_TOPIC, "there is no longer a topic " + name()));
+  }
+
+  /** Makes a call for each log that may have lanes, several at a time. */
+  <T> List<T> inEachLog(Function<Integer, T> call) {
+    return view.logs().stream()
+        .filter(it -> it.id() != Ids.CONTROLLER_LOG && it.term() > 0)
+        .map(LogInfo::id)
+        .gather(Gatherers.mapConcurrent(CONCURRENT_LOGS, call))
+        .toList();
+  }
+
+  /** To a standby, in one log. */
+  void write(List<StandbyWrite> writes) {
+    admin.writeStandby(view, writes.getFirst().lane(), name(), writes);
   }
 
   String name() {

@@ -29,7 +29,6 @@ import java.util.stream.Gatherers;
  */
 final class StandbyWriter {
   private static final int COPIES_PER_CALL = 512;
-  private static final int CONCURRENT_LOGS = 64;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Set<Problem.Code> MAY_PASS =
@@ -61,7 +60,7 @@ final class StandbyWriter {
         .collect(Collectors.groupingBy(it -> Ids.logOf(it.lane())))
         .values()
         .stream()
-        .gather(Gatherers.mapConcurrent(CONCURRENT_LOGS, this::write))
+        .gather(Gatherers.mapConcurrent(SiteTopic.CONCURRENT_LOGS, this::write))
         .reduce(Optional.empty(), (first, next) -> first.or(() -> next));
   }
 
@@ -104,8 +103,7 @@ final class StandbyWriter {
     try {
       for (var rest = ofOneLog; !rest.isEmpty(); ) {
         var some = Calls.fitting(rest, StandbyWrite::bytes, COPIES_PER_CALL);
-        long lane = some.getFirst().lane();
-        standby.admin().writeStandby(standby.view(), lane, standby.name(), List.copyOf(some));
+        standby.write(List.copyOf(some));
         rest = rest.subList(some.size(), rest.size());
       }
       return Optional.empty();

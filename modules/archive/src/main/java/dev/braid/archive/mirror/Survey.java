@@ -20,15 +20,9 @@ import java.util.stream.Gatherers;
  * @param answered with {@code silent}, the logs that were asked
  */
 record Survey(Map<Long, LaneState> lanes, Set<Integer> answered, Set<Integer> silent) {
-  private static final int CONCURRENT_LOGS = 64;
-
   static Survey of(SiteTopic site) {
     Survey survey = new Survey(new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
-    site.view().logs().stream()
-        .filter(it -> it.id() != Ids.CONTROLLER_LOG && it.term() > 0)
-        .map(LogInfo::id)
-        .gather(Gatherers.mapConcurrent(CONCURRENT_LOGS, log -> Map.entry(log, ask(site, log))))
-        .forEachOrdered(
+    site.inEachLog(log -> Map.entry(log, ask(site, log))).forEach(
             it -> {
               (it.getValue().isPresent() ? survey.answered : survey.silent).add(it.getKey());
               it.getValue().orElse(List.of()).forEach(lane -> survey.lanes.put(lane.lane(), lane));

@@ -1,5 +1,7 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.model.Ids;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.Span;
@@ -67,6 +69,7 @@ public final class Switchover {
           pairing.fenceSource();
           catchUp();
           follow();
+          await(this::copyNumbers);
           standby.admin().setRole(standby.topic(), TopicRole.PRIMARY, 0);
         });
     Duration pause = Duration.ofNanos(System.nanoTime() - began);
@@ -98,6 +101,32 @@ public final class Switchover {
 
   private void follow() {
     await(() -> Optional.of("a log does not answer").filter(_ -> !tracker.follow(true)));
+  }
+
+  /**
+   * Once the standby has every message, what the source knows of named producers is true of it too.
+   * One of its logs merges what all the source's know, and the others get that.
+   */
+  private Optional<String> copyNumbers() {
+    source = source.refreshed();
+    standby = standby.unchanged();
+    int first = standby.inEachLog(log -> log).getFirst();
+    List<byte[]> pages = source.inEachLog(log -> numbersIn(source, log)).stream().flatMap(List::stream).toList();
+    if (!pages.isEmpty()) {
+      List<byte[]> merged = numbersIn(standby, write(first, pages));
+      standby.inEachLog(log -> write(log, merged));
+    }
+    return Optional.empty();
+  }
+
+  private static List<byte[]> numbersIn(SiteTopic site, int log) {
+    return site.admin().exportNumbers(site.view(), log, site.topic().id()).stream().filter(it -> it.length > 0).toList();
+  }
+
+  /** Returns the log. */
+  private int write(int log, List<byte[]> pages) {
+    pages.forEach(it -> standby.write(List.of(new StandbyWrite.Numbers(Ids.of(0, log), it))));
+    return log;
   }
 
   /** Until the standby, and each group with workers, has all that the source has now. */

@@ -134,8 +134,7 @@ final class Tracker {
                 Gatherers.mapConcurrent(
                     CONCURRENT_CALLS,
                     some -> {
-                      long lane = some.getFirst().lane();
-                      standby.admin().writeStandby(standby.view(), lane, standby.name(), some);
+                      standby.write(some);
                       return some;
                     }))
             .toList();

@@ -316,7 +316,7 @@ final class RuleAuthorizer implements Authorizer {
       case Operation.FollowGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.WriteStandby it ->
           need(Action.ADMINISTER, it.topic()).or(() -> needQuota(it.lane(), it.bytes()));
-      case Operation.InspectLanes it ->
+      case Operation.OnLog it ->
           access
               .metadata()
               .topic(it.topic())

@@ -1,5 +1,6 @@
 package dev.braid.broker.controller;
 
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fork;
 import dev.braid.protocol.model.GroupInfo;
@@ -75,7 +76,7 @@ final class CatalogMerge {
 
   private static Map<Integer, String> namesIn(ClusterMetadata side) {
     Map<Integer, String> names = new HashMap<>();
-    side.topics().forEach(it -> names.put(it.id(), it.name() + " of " + it.createdMillis()));
+    side.topics().forEach(it -> names.put(it.id(), it.ownName() + " of " + it.createdMillis()));
     side.groups().forEach(it -> names.put(it.id(), it.name() + " in " + it.topic()));
     return names;
   }
@@ -112,7 +113,7 @@ final class CatalogMerge {
       if (other.isPresent() || isNewToThem(topic.id())) {
         topics.put(
             topic.id(),
-            other.filter(it -> prevails(it.settings(), topic.settings())).orElse(topic));
+            other.filter(it -> prevails(it.settings(), topic.settings())).orElse(topic).withName(other.filter(it -> isLater(it.role(), topic.role())).orElse(topic).name()));
       } else if (ours.lineage().lanes().stream()
           .anyMatch(lane -> lane.topic() == topic.id() && reports.mayHaveServed(lane.log()))) {
         throw new ConflictException(
@@ -127,6 +128,11 @@ final class CatalogMerge {
     theirs.topics().stream()
         .filter(it -> isNewToUs(it.id()))
         .forEach(it -> topics.put(it.id(), withFreeName(it)));
+  }
+
+  /** If both sides have made changes, a fence or a promotion stands: the other site relies on it. */
+  private boolean isLater(TopicRole their, TopicRole our) {
+    return theirsIsLater || their == TopicRole.FENCED || our == TopicRole.STANDBY;
   }
 
   private boolean prevails(TopicSettings their, TopicSettings our) {

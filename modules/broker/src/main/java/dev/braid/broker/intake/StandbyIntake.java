@@ -1,5 +1,6 @@
 package dev.braid.broker.intake;
 
+import dev.braid.broker.lane.WatermarkTable;
 import dev.braid.broker.lane.Batch;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
@@ -28,12 +29,16 @@ import java.util.function.Consumer;
 /** Admits a mirror's writes to a standby, counts them as heat, and tells a mirror of lanes. */
 public final class StandbyIntake {
   private static final long QUEUED_BYTES = 4 << 20;
+  private static final int PRODUCERS_PER_PAGE = 8_192;
+  private static final int PAGE_BYTES = 512 << 10;
 
   /** A meter takes a batch for the burst after a stall, so each is spread over so many steps. */
   private static final int SPREAD_STEPS = 20;
 
   private final LeaderContext context;
   private final TopicQuotas quotas;
+  private final NameQuota nameQuota;
+  private final WatermarkTable table;
   private final Meters meters;
   private final Runnable onOffered;
   private final Map<Long, ArrayDeque<ByteSlice>> unmetered = new TreeMap<>();
@@ -42,6 +47,8 @@ public final class StandbyIntake {
   public StandbyIntake(LeaderContext context, Intake intake, Meters meters, Runnable onOffered) {
     this.context = context;
     this.quotas = intake.quotas;
+    this.nameQuota = intake.nameQuota();
+    this.table = context.lanes().namedProducers().table();
     this.meters = meters;
     this.onOffered = onOffered;
   }
@@ -55,18 +62,27 @@ public final class StandbyIntake {
   }
 
   /** It answers after a commit, so a deposed leader does not. */
-  public void inspect(Operation.InspectLanes request, Consumer<Result> done) {
-    context
-        .proposals()
-        .hurry(
-            Batch.NOTHING,
-            _ ->
-                done.accept(
-                    new Result.LaneStates(
-                        context.lanes().all().stream()
-                            .filter(it -> it.info().topic() == request.topic())
-                            .map(it -> StandbyLanes.stateOf(context.lanes(), it))
-                            .toList())));
+  public void answer(Operation.OnLog question, Consumer<Result> done) {
+    context.proposals().hurry(Batch.NOTHING, _ -> done.accept(answerTo(question)));
+  }
+
+  private Result answerTo(Operation.OnLog question) {
+    return switch (question) {
+      case Operation.ExportNumbers export -> numbers(export, PRODUCERS_PER_PAGE);
+      case Operation.InspectLanes _ -> new Result.LaneStates(
+          context.lanes().all().stream()
+              .filter(it -> it.info().topic() == question.topic())
+              .map(it -> StandbyLanes.stateOf(context.lanes(), it))
+              .toList());
+    };
+  }
+
+  private Result numbers(Operation.ExportNumbers export, int producers) {
+    long now = context.lanes().clock().uptimeMillis();
+    WatermarkTable.Page page = table.export(export.topic(), Range.ALL, export.from(), producers, now);
+    return page.rows().length > PAGE_BYTES && producers > 1
+        ? numbers(export, producers / 2)
+        : new Result.Numbers(StandbyLanes.ofNamedProducers(page), page.next());
   }
 
   public void write(Operation.WriteStandby request, Consumer<Result> done) {
@@ -146,8 +162,19 @@ public final class StandbyIntake {
             ? null
             : Imports.invalid("the slices do not cover lane " + lane.id());
       }
+      case StandbyWrite.Numbers it -> refusalOf(new WatermarkTable.Page(topic.id(), it.rows(), 0));
       case StandbyWrite.Retired _, StandbyWrite.Followed _ -> null;
     };
+  }
+
+  private Result refusalOf(WatermarkTable.Page page) {
+    try {
+      return table.newsIn(page, owner -> !nameQuota.isBelowCeiling(owner)).length == 0
+          ? null
+          : Imports.unavailable("log " + context.log() + " has too many named producers");
+    } catch (MalformedException e) {
+      return Imports.invalid(e.getMessage());
+    }
   }
 
   private static boolean isSound(StandbyWrite.Copy copy, Range lane) {

@@ -72,6 +72,7 @@ public final class StandbyLanes {
         }
         case StandbyWrite.Handled handled -> standby.raise(handled);
         case StandbyWrite.Followed followed -> standby.raise(followed);
+        case StandbyWrite.Numbers it -> standby.table.merge(standby.topic, it.rows(), lanes.clock().uptimeMillis());
         case StandbyWrite.Retired retired -> standby.table.remove(standby.topic, retired.source());
       }
     }
@@ -146,6 +147,11 @@ public final class StandbyLanes {
       List<Long> grants = cursor.slices().stream().map(Slice::grant).toList();
       lanes.reslice(new Command.Reslice(lane.id(), handled.group(), grants, raised));
     }
+  }
+
+  /** Without a mirror's rows, since another site's lanes have the same IDs. */
+  public static byte[] ofNamedProducers(WatermarkTable.Page page) {
+    return new WatermarkTable().newsIn(page, owner -> owner != OWNER);
   }
 
   /** Of any topic's lane. */

@@ -1,5 +1,6 @@
 package dev.braid.broker.controller;
 
+import dev.braid.protocol.model.TopicRole;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +26,18 @@ class CatalogMergeTest {
     assertThatThrownBy(() -> merge(1, 1))
         .isInstanceOf(ConflictException.class)
         .hasMessageContaining("given out again");
+  }
+
+  @Test
+  void aFenceThatTheControllerHasLostStands() throws ConflictException {
+    ClusterMetadata lost = history(7, "pay", 1);
+    ClusterMetadata kept = history(7, "pay", 1);
+    TopicInfo topic = lost.topic(1).orElseThrow();
+    lost.apply(new Change.TopicChanged(topic.withName(TopicRole.FENCED.nameOf("pay", 1)), List.of()));
+    kept.apply(new Change.TermBegun(8));
+    kept.apply(new Change.TopicChanged(topic, List.of()));
+
+    assertThat(new CatalogMerge(new Fork(2, lost, kept), null).topics.get(1).role()).isEqualTo(TopicRole.FENCED);
   }
 
   private static CatalogMerge merge(int lostId, int otherId) throws ConflictException {

@@ -9,9 +9,12 @@ public sealed interface StandbyWrite {
   /** One of the standby's. */
   long lane();
 
-  /** Those of its records. */
+  /** Those of its records or rows. */
   default int bytes() {
-    return this instanceof Copy copy ? copy.records.stream().mapToInt(ByteSlice::length).sum() : 0;
+    if (this instanceof Copy copy) {
+ return copy.records.stream().mapToInt(ByteSlice::length).sum();
+ }
+ return this instanceof Numbers numbers ? numbers.rows.length : 0;
   }
 
   /**
@@ -45,6 +48,10 @@ public sealed interface StandbyWrite {
    */
   @Tag(4)
   record Followed(long lane, long offset) implements StandbyWrite {}
+
+  /** The lane's log learns named producers' watermarks. The standby has all that they cover. */
+  @Tag(5)
+  record Numbers(long lane, byte[] rows) implements StandbyWrite {}
 
   /** A group has handled this range's messages below this offset. */
   record Reached(Range range, long offset) {}

@@ -99,12 +99,15 @@ class StandbyTest {
             new Operation.EnsureGroup(STANDBY, "ledger", GroupSettings.DEFAULT))) {
       shop.admin.call(refused, Result.Failed.class);
     }
-    StandbyWrite late = copyFor(lane(), 0, 10);
+    copy(0, 10);
+    StandbyWrite late = copyFor(lane(), 10, 20);
+    var export = new Operation.ExportNumbers(lane().id(), lane().topic(), 0);
 
     assertThat(setRole(STANDBY, TopicRole.PRIMARY)).isEqualTo(new Result.Done());
     Sent first = shop.cluster.producer("pay").send("shop", "order");
     shop.cluster.await("a write to the promoted topic", first::isSaved);
     assertThat(refusalOf(write(late))).isEqualTo(Problem.Code.UNKNOWN_TOPIC);
+    assertThat(shop.admin.call(export, Result.Numbers.class).rows()).isEmpty();
   }
 
   @Test
@@ -124,7 +127,7 @@ class StandbyTest {
             new StandbyWrite.Copy(lane, 0, range, 0, 1, List.of(0L), one),
             new StandbyWrite.Copy(
                 lane, SOURCE, range, 0, 1, List.of(0L), List.of(ByteSlice.of(new byte[3]))),
-            new StandbyWrite.Handled(lane, 1, List.of()))) {
+            new StandbyWrite.Numbers(lane, new byte[9]), new StandbyWrite.Handled(lane, 1, List.of()))) {
       assertThat(refusalOf(write(bad))).as("%s", bad).isEqualTo(Problem.Code.INVALID);
     }
     assertThat(write(copyFor(shop.startingLanes.getFirst(), 0, 50)))
