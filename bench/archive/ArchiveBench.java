@@ -66,11 +66,7 @@ final class ArchiveBench {
   }
 
   public static void main(String[] words) throws Exception {
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () ->
-                    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
+    endChildrenAtExit();
     var bench = new ArchiveBench(Path.of(words[0]), Path.of(words[1]));
     switch (words[2]) {
       case "beside" ->
@@ -82,6 +78,14 @@ final class ArchiveBench {
       default -> throw new IllegalArgumentException("see bench/archive/run");
     }
     System.exit(0);
+  }
+
+  static void endChildrenAtExit() {
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () ->
+                    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
   }
 
   /** Runs a workload, with copiers that join during its warm-up. */
@@ -141,8 +145,12 @@ final class ArchiveBench {
     }
   }
 
-  /** Freezes one for 4 s, and then kills another. */
   private void failCopiers() throws Exception {
+    fail(copiers.stream().map(Process::toHandle).toList());
+  }
+
+  /** Freezes one for 4 s, and then kills another. */
+  static void fail(List<ProcessHandle> copiers) throws Exception {
     Thread.sleep(2_000);
     new ProcessBuilder(
             "bash", "-c", "kill -STOP $0; sleep 4; kill -CONT $0", "" + copiers.get(0).pid())
@@ -234,16 +242,8 @@ final class ArchiveBench {
     boolean[] kept = new boolean[acked.length];
     boolean[] given = new boolean[acked.length];
     AtomicLong wrong = new AtomicLong();
-    consume(
-        "check",
-        it -> {
-          int n = numberOf(it);
-          boolean follows = n / OPEN_ORDERS % EVENTS == 0 || kept[n - OPEN_ORDERS];
-          wrong.addAndGet(
-              follows && !kept[n] && (ids[n] == 0 || ids[n] == it.id().fingerprint()) ? 0 : 1);
-          kept[n] = true;
-        });
-    consume("ledger", it -> given[numberOf(it)] = true);
+    consume(seeds, TOPIC, "check", checker(ids, kept, wrong));
+    consume(seeds, TOPIC, "ledger", it -> given[numberOf(it)] = true);
     Supplier<IntStream> all = () -> IntStream.range(0, acked.length);
     System.out.printf(
         "kept %d; gaps, repeats or other IDs %d; oldest missing %d ms; ledger skipped %d, repeated"
@@ -259,16 +259,27 @@ final class ArchiveBench {
         all.get().filter(n -> handled[n] && given[n]).count());
   }
 
-  private void consume(String group, Handler handler) throws InterruptedException {
+  /** It counts a gap, a repeat or another ID as wrong. */
+  static Handler checker(long[] ids, boolean[] kept, AtomicLong wrong) {
+ return it -> {
+          int n = numberOf(it);
+          boolean follows = n / OPEN_ORDERS % EVENTS == 0 || kept[n - OPEN_ORDERS];
+          wrong.addAndGet(
+              follows && !kept[n] && (ids[n] == 0 || ids[n] == it.id().fingerprint()) ? 0 : 1);
+          kept[n] = true;
+        };
+  }
+
+  static void consume(String seeds, String topic, String group, Handler handler) throws InterruptedException {
     try (Braid braid = Braid.builder().seeds(Address.parseAll(seeds)).threads(4).build()) {
-      Stream.generate(() -> braid.worker(TOPIC, group, handler))
+      Stream.generate(() -> braid.worker(topic, group, handler))
           .limit(4)
           .forEach(it -> it.ready().join());
       GroupLag.Total lag;
       do {
         Thread.sleep(200);
         Snapshot now = Snapshot.take(braid.admin());
-        lag = GroupLag.of(now, now.topic(TOPIC), now.group(TOPIC, group)).group();
+        lag = GroupLag.of(now, now.topic(topic), now.group(topic, group)).group();
       } while (lag.lagMessages() + lag.unansweredLanes() + lag.lagSeconds() > 0);
     }
   }
@@ -317,7 +328,7 @@ final class ArchiveBench {
   }
 
   /** Nine orders in ten are the sale's. Half of each value is random. */
-  private static Message message(int number, int bytes) {
+  static Message message(int number, int bytes) {
     int order = orderOf(number);
     byte[] noise = new byte[bytes / 2];
     ThreadLocalRandom.current().nextBytes(noise);
@@ -325,11 +336,11 @@ final class ArchiveBench {
     return Message.of(order % 10 == 0 ? "m" + order / 10 % 1_200 : "sale", "o" + order, value);
   }
 
-  private static int orderOf(int number) {
+  static int orderOf(int number) {
     return number / (OPEN_ORDERS * EVENTS) * OPEN_ORDERS + number % OPEN_ORDERS;
   }
 
-  private static int numberOf(Delivery delivery) {
+  static int numberOf(Delivery delivery) {
     return ByteBuffer.wrap(delivery.message().value()).getInt();
   }
 

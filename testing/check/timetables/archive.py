@@ -6,6 +6,7 @@ import math
 import signal
 import subprocess
 from collections import defaultdict
+from collections.abc import Callable
 from time import sleep
 from typing import Any
 
@@ -27,23 +28,7 @@ def archives(s: Any) -> None:
         s.clients[name] = s.spawn(None, name, "archive", "run", "pay", ARCHIVE, f"--seeds={s.seeds}", options="-Xmx512m -XX:-UsePerfData")
         return s.clients[name]
 
-    first, second = start("copier0"), start("copier1")
-    sleep(8)
-    s.await_seal("SPLIT")
-    first.send_signal(signal.SIGSTOP)
-    sleep(12)
-    first.send_signal(signal.SIGCONT)
-    s.await_seal("MERGE")
-    second.kill()
-    start("copier1")
-    with s.fault("a node loses its power in a split", failed=2):
-        s.await_seal("SPLIT")
-        s.power_off(2)
-        sleep(3)
-    s.await_seal("SPLIT")
-    first.kill()
-    start("copier0")
-    sleep(8)
+    fail_copiers(s, start)
     with s.fault("every node loses its power in a sale"):
         s.await_seal("SPLIT")
         sleep(1)
@@ -68,6 +53,26 @@ def archives(s: Any) -> None:
         judge_restore(s, manifest, judge, lost)
 
 
+def fail_copiers(s: Any, start: Callable[[str], Any]) -> None:
+    first, second = start("copier0"), start("copier1")
+    sleep(8)
+    s.await_seal("SPLIT")
+    first.send_signal(signal.SIGSTOP)
+    sleep(12)
+    first.send_signal(signal.SIGCONT)
+    s.await_seal("MERGE")
+    second.kill()
+    start("copier1")
+    with s.fault("a node loses its power in a split", failed=2):
+        s.await_seal("SPLIT")
+        s.power_off(2)
+        sleep(3)
+    s.await_seal("SPLIT")
+    first.kill()
+    start("copier0")
+    sleep(8)
+
+
 def braid(s: Any, command: str, *options: str) -> str:
     return subprocess.run([s.braid, *command.split(), *options], text=True, stdout=subprocess.PIPE, timeout=200, check=True).stdout
 
@@ -76,14 +81,19 @@ def judge_restore(s: Any, manifest: int, judge: Judge, lost: float) -> None:
     node = s.spawn(None, "restored", "server", "--format=1", "--listen=127.0.0.1:7400", "--data=/run/restored")
     s.say(braid(s, f"archive restore pay --at={manifest} --timeout=60s", ARCHIVE, NEW_CLUSTER))
     kept = judge_lines(s, "H6", braid(s, "read pay --json", NEW_CLUSTER), judge, lost - MOST_MISSING_SECONDS)
+    judge_groups(s, "H7", kept, judge, lost)
+    node.kill()
+
+
+def judge_groups(s: Any, promise: str, kept: set[int], judge: Judge, lost: float) -> None:
+    """In the new cluster, each must get all that was kept and that it had not handled."""
     newest_whole = min(it.acked for number, it in judge.messages.items() if number not in kept)
-    s.say(len(kept), f"messages are restored, and the last {lost - newest_whole:.2f} s are not whole")
+    s.say(len(kept), f"messages are kept, and the last {lost - newest_whole:.2f} s are not whole")
     for group in "ledger", "relaxed", "rough":
         given = {number_of(it) for it in parse(braid(s, f"consume pay --group={group} --json --idle=5s", NEW_CLUSTER))}
         handled = {it.n for it in judge.groups["pay", group] if it.ok and it.end < lost + 0.1}
         s.say(group, "repeats", len(given & handled))
-        s.fact("H7", kept <= given | handled, f"{group} skips {sorted(kept - given - handled)[:5]}")
-    node.kill()
+        s.fact(promise, kept <= given | handled, f"{group} skips {sorted(kept - given - handled)[:5]}")
 
 
 def judge_lines(s: Any, promise: str, text: str, judge: Judge, whole_until: float) -> set[int]:
