@@ -38,7 +38,7 @@ Logs learn names with the catalog, so the fence is decided as an entry is applie
 | **samples** | two small calls for each log and round | up to a round |
 | **and a search, for a group that stands still** | a read of what lies between two samples | nothing, as a rule |
 
-A sample is a standby lane's end, with its log's watermarks at that moment. Where the source's group has passed those watermarks, the standby's may move to that end. That needs no clock and no lineage, holds whenever it arrives, and is decided for each range, so one stuck order holds back only itself.
+A sample is a standby lane's end, with the watermarks that have risen since the last one. Where the source's group has passed those, and the earlier samples', the standby's may move to that end. That needs no clock and no lineage, holds whenever it arrives, and is decided for each range, so one stuck order holds back only itself.
 Samples alone would give a stopped group up to a round of the first copy again, which for a small topic is all of it. Hence the search.
 
 Three mistakes were found by reasoning, before any run:

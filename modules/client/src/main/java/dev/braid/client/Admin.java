@@ -1,5 +1,6 @@
 package dev.braid.client;
 
+import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.DeadLetterPolicy;
@@ -163,7 +164,7 @@ public interface Admin extends AutoCloseable {
   void writeStandby(ClusterView view, long lane, String standby, List<StandbyWrite> writes);
 
   /** What a log has committed of a topic's lanes. It asks as {@link #writeStandby} does. */
-  List<LaneState> inspectLanes(ClusterView view, int log, int topic);
+  LogState inspectLanes(ClusterView view, int log, int topic);
 
   /** What a log knows of a topic's named producers, for {@link StandbyWrite.Numbers}; likewise. */
   List<byte[]> exportNumbers(ClusterView view, int log, int topic);

@@ -1,5 +1,6 @@
 package dev.braid.client;
 
+import dev.braid.protocol.model.LogState;
 import java.util.ArrayList;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
@@ -262,9 +263,9 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
-  public List<LaneState> inspectLanes(ClusterView view, int log, int topic) {
+  public LogState inspectLanes(ClusterView view, int log, int topic) {
     var inspect = new Operation.InspectLanes(Ids.of(0, log), topic);
-    return callLeader(view, inspect, Result.LaneStates.class).lanes();
+    return callLeader(view, inspect, Result.LaneStates.class).log();
   }
 
   @Override

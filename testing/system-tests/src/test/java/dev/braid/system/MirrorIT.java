@@ -432,7 +432,7 @@ class MirrorIT {
     Wait.until(
         () ->
             assertThatCode(
-                    () -> lanes.addAll(site.admin.inspectLanes(site.admin.cluster(), log, topic)))
+                    () -> lanes.addAll(site.admin.inspectLanes(site.admin.cluster(), log, topic).lanes()))
                 .doesNotThrowAnyException());
     return lanes;
   }

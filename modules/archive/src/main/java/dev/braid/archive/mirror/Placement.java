@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  */
 final class Placement {
   private static final int MOST_SLICES = 256;
+  private static final long HELD = 1;
 
   /**
    * Messages of the standby, of which the group has handled all but those that are also among the
@@ -34,26 +35,32 @@ final class Placement {
   private final List<Samples.Sample> samples;
   private final Offsets placed = new Offsets();
 
-  /** Moves each position to the last sample of which the group is owed nothing there. */
+  /** Moves each position up to the first sample of which the group is owed something there. */
   Placement(LaneState lane, LaneState.OfGroup cursor, SourceProgress progress, Samples all) {
     this.lane = lane;
     this.cursor = cursor;
     this.progress = progress;
     this.samples = all.of(lane.lane());
     cursor.slices().forEach(it -> placed.raise(lane.lane(), it.range(), it.offset()));
-    for (Samples.Sample sample : samples.reversed()) {
-      if (sample.end() <= placed.lowest(lane.lane(), lane.range())) {
-        break;
+    long lowest = placed.lowest(lane.lane(), lane.range());
+    Offsets held = parkedIn(lane.range());
+    for (Samples.Sample sample : samples) {
+      if (sample.end() > lowest && held.lowest(lane.lane(), lane.range()) != HELD) {
+        progress.owedOf(sample.copied()).forEach(it -> held.raise(lane.lane(), it.range(), HELD));
+        raise(lane.range(), held, sample.end());
       }
-      raise(lane.range(), progress.owedOf(sample.copied()).stream().map(Span::range), sample.end());
     }
   }
 
-  private void raise(Range range, Stream<Range> except, long offset) {
+  private Offsets parkedIn(Range range) {
     Offsets held = new Offsets();
-    Stream.concat(except, progress.parkedIn(range)).forEach(it -> held.raise(lane.lane(), it, 1));
+    progress.parkedIn(range).forEach(it -> held.raise(lane.lane(), it, HELD));
+    return held;
+  }
+
+  private void raise(Range range, Offsets held, long offset) {
     held.rowsIn(lane.lane(), range).stream()
-        .filter(it -> it.offset() == 0)
+        .filter(it -> it.offset() != HELD)
         .forEach(it -> placed.raise(lane.lane(), it.range(), offset));
   }
 
@@ -90,7 +97,7 @@ final class Placement {
 
   /** None of the doubt's messages below this offset is owed. */
   void settle(Doubt doubt, long offset) {
-    raise(doubt.standby().range(), Stream.empty(), offset);
+    raise(doubt.standby().range(), parkedIn(doubt.standby().range()), offset);
   }
 
   /** Empty if the group is there already. */

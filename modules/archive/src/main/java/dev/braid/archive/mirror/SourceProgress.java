@@ -46,11 +46,11 @@ record SourceProgress(Survey survey, Offsets offsets, NavigableSet<Long> parked)
   }
 
   /** What it has yet to pass, of what a standby had before the survey. */
-  List<Span> owedOf(List<LaneState.Copied> copied) {
+  List<Span> owedOf(List<Offsets.Row> copied) {
     return offsets.ahead(
         copied.stream()
-            .filter(it -> !survey.isRetired(it.source()))
-            .map(it -> new Span(it.source(), it.range(), 0, it.offset()))
+            .filter(it -> !survey.isRetired(it.lane()))
+            .map(it -> new Span(it.lane(), it.range(), 0, it.offset()))
             .toList());
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.protocol.model.LogState;
 import dev.braid.client.BraidException;
 import dev.braid.history.Offsets;
 import dev.braid.history.Span;
@@ -17,20 +18,24 @@ import java.util.stream.Gatherers;
 /**
  * What each log of a site had committed of a topic, at some moment after it was asked.
  *
- * @param answered with {@code silent}, the logs that were asked
+ * @param answers by log
+ * @param silent the other logs
  */
-record Survey(Map<Long, LaneState> lanes, Set<Integer> answered, Set<Integer> silent) {
+record Survey(Map<Long, LaneState> lanes, Map<Integer, LogState> answers, Set<Integer> silent) {
   static Survey of(SiteTopic site) {
-    Survey survey = new Survey(new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
-    site.inEachLog(log -> Map.entry(log, ask(site, log))).forEach(
-            it -> {
-              (it.getValue().isPresent() ? survey.answered : survey.silent).add(it.getKey());
-              it.getValue().orElse(List.of()).forEach(lane -> survey.lanes.put(lane.lane(), lane));
-            });
+    return of(site.inEachLog(log -> Map.entry(log, ask(site, log))));
+  }
+
+  static Survey of(List<Map.Entry<Integer, Optional<LogState>>> logs) {
+    Survey survey = new Survey(new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
+    for (var log : logs) {
+      log.getValue().ifPresentOrElse(it -> survey.answers.put(log.getKey(), it), () -> survey.silent.add(log.getKey()));
+    }
+    survey.answers.values().forEach(log -> log.lanes().forEach(it -> survey.lanes.put(it.lane(), it)));
     return survey;
   }
 
-  private static Optional<List<LaneState>> ask(SiteTopic site, int log) {
+  private static Optional<LogState> ask(SiteTopic site, int log) {
     try {
       return Optional.of(site.admin().inspectLanes(site.view(), log, site.topic().id()));
     } catch (BraidException e) {
@@ -43,7 +48,7 @@ record Survey(Map<Long, LaneState> lanes, Set<Integer> answered, Set<Integer> si
 
   /** Of a lane that is known to have had messages before the survey. */
   boolean isRetired(long lane) {
-    return answered.contains(Ids.logOf(lane)) && !lanes.containsKey(lane);
+    return answers.containsKey(Ids.logOf(lane)) && !lanes.containsKey(lane);
   }
 
   /** All that the lanes retain. */
@@ -72,8 +77,7 @@ record Survey(Map<Long, LaneState> lanes, Set<Integer> answered, Set<Integer> si
   /** Of a standby: how far it has each of its source's lanes. */
   Offsets copied() {
     Offsets offsets = new Offsets();
-    lanes.values().stream()
-        .flatMap(it -> it.copied().stream())
+    answers.values().stream().flatMap(it -> it.copied().stream())
         .forEach(it -> offsets.raise(it.source(), it.range(), it.offset()));
     return offsets;
   }

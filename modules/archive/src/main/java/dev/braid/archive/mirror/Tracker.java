@@ -1,5 +1,6 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneState;
@@ -144,12 +145,12 @@ final class Tracker {
     List<StandbyWrite> writes = new ArrayList<>();
     long now = System.nanoTime();
     Map<Long, Long> since = new HashMap<>();
-    for (LaneState lane : copies.lanes().values()) {
-      for (LaneState.Copied copied : lane.copied()) {
+    for (int log : copies.answers().keySet()) {
+ for (LogState.Copied copied : copies.answers().get(log).copied()) {
         if (originals.isRetired(copied.source())) {
           since.put(copied.source(), retiredAt.getOrDefault(copied.source(), now));
           if (now - since.get(copied.source()) > REMEMBER_RETIRED.toNanos()) {
-            writes.add(new StandbyWrite.Retired(lane.lane(), copied.source()));
+            writes.add(new StandbyWrite.Retired(Ids.of(0, log), copied.source()));
           }
         }
       }

@@ -69,11 +69,7 @@ public final class StandbyIntake {
   private Result answerTo(Operation.OnLog question) {
     return switch (question) {
       case Operation.ExportNumbers export -> numbers(export, PRODUCERS_PER_PAGE);
-      case Operation.InspectLanes _ -> new Result.LaneStates(
-          context.lanes().all().stream()
-              .filter(it -> it.info().topic() == question.topic())
-              .map(it -> StandbyLanes.stateOf(context.lanes(), it))
-              .toList());
+      case Operation.InspectLanes _ -> new Result.LaneStates(StandbyLanes.stateOf(context.lanes(), question.topic()));
     };
   }
 

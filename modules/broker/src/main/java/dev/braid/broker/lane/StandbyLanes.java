@@ -1,5 +1,6 @@
 package dev.braid.broker.lane;
 
+import dev.braid.protocol.model.LogState;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.LaneState;
@@ -154,31 +155,25 @@ public final class StandbyLanes {
     return new WatermarkTable().newsIn(page, owner -> owner != OWNER);
   }
 
-  /** Of any topic's lane. */
-  public static LaneState stateOf(Lanes lanes, Lane lane) {
-    Range range = lane.info().range();
-    List<LaneState.Copied> copied = new ArrayList<>();
-    boolean isStandby = isStandby(lanes, lane);
-    if (isStandby) {
-      for (var source : lanes.namedProducers().table().of(lane.info().topic()).entrySet()) {
-        for (Watermarks.Mark mark : source.getValue().marks()) {
-          if (mark.start() < range.end() && range.start() < mark.end()) {
-            Range part = range.intersect(new Range(mark.start(), mark.end()));
-            copied.add(new LaneState.Copied(source.getKey(), part, mark.last()));
+  /** Of any topic. */
+  public static LogState stateOf(Lanes lanes, int topic) {
+    List<LogState.Copied> copied = new ArrayList<>();
+    if (lanes.catalog().isStandby(topic)) {
+      for (var source : lanes.namedProducers().table().of(topic).entrySet()) {
+        for (Watermarks.Mark it : source.getValue().marks()) {
+          if (source.getValue().owner() == OWNER) {
+            copied.add(new LogState.Copied(source.getKey(), new Range(it.start(), it.end()), it.last()));
           }
         }
       }
     }
-    List<LaneState.OfGroup> groups = lane.cursors().stream().map(StandbyLanes::stateOf).toList();
-    return new LaneState(
-        lane.id(),
-        range,
-        lane.index().start(),
-        lane.end(),
-        isStandby,
-        lane.followed,
-        copied,
-        groups);
+    return new LogState(
+        lanes.all().stream().filter(it -> it.info().topic() == topic).map(it -> stateOf(lanes, it)).toList(), copied);
+  }
+
+  private static LaneState stateOf(Lanes lanes, Lane lane) {
+    return new LaneState(lane.id(), lane.info().range(), lane.index().start(), lane.end(), isStandby(lanes, lane), lane.followed,
+        lane.cursors().stream().map(StandbyLanes::stateOf).toList());
   }
 
   private static LaneState.OfGroup stateOf(Cursor cursor) {

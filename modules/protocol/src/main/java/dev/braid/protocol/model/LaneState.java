@@ -7,7 +7,6 @@ import java.util.Optional;
  * What a lane's log had committed of it, at one moment.
  *
  * @param followed as in {@link StandbyWrite.Followed}
- * @param copied in a standby: every message that the lane has is below one of these
  */
 public record LaneState(
     long lane,
@@ -16,15 +15,13 @@ public record LaneState(
     long end,
     boolean isStandby,
     long followed,
-    List<Copied> copied,
+    
     List<OfGroup> groups) {
 
   public Optional<OfGroup> cursorOf(int group) {
     return groups.stream().filter(it -> it.group == group).findAny();
   }
 
-  /** The topic has a source lane's messages in this range, below this offset. */
-  public record Copied(long source, Range range, long offset) {}
 
   /**
    * One group's cursor.
