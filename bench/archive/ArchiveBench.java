@@ -261,16 +261,17 @@ final class ArchiveBench {
 
   /** It counts a gap, a repeat or another ID as wrong. */
   static Handler checker(long[] ids, boolean[] kept, AtomicLong wrong) {
- return it -> {
-          int n = numberOf(it);
-          boolean follows = n / OPEN_ORDERS % EVENTS == 0 || kept[n - OPEN_ORDERS];
-          wrong.addAndGet(
-              follows && !kept[n] && (ids[n] == 0 || ids[n] == it.id().fingerprint()) ? 0 : 1);
-          kept[n] = true;
-        };
+    return it -> {
+      int n = numberOf(it);
+      boolean follows = n / OPEN_ORDERS % EVENTS == 0 || kept[n - OPEN_ORDERS];
+      wrong.addAndGet(
+          follows && !kept[n] && (ids[n] == 0 || ids[n] == it.id().fingerprint()) ? 0 : 1);
+      kept[n] = true;
+    };
   }
 
-  static void consume(String seeds, String topic, String group, Handler handler) throws InterruptedException {
+  static void consume(String seeds, String topic, String group, Handler handler)
+      throws InterruptedException {
     try (Braid braid = Braid.builder().seeds(Address.parseAll(seeds)).threads(4).build()) {
       Stream.generate(() -> braid.worker(topic, group, handler))
           .limit(4)

@@ -1,5 +1,4 @@
 import dev.braid.client.Braid;
-import java.util.concurrent.locks.LockSupport;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.SendException;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -113,7 +113,9 @@ final class MirrorBench {
   }
 
   private static long splitsAt(Site site) {
-    return site.braid.admin().cluster().seals().stream().filter(it -> it.kind() == Seal.Kind.SPLIT).count();
+    return site.braid.admin().cluster().seals().stream()
+        .filter(it -> it.kind() == Seal.Kind.SPLIT)
+        .count();
   }
 
   /** Uses each site until it refuses a send, and then sends the next all that is not saved. */
@@ -138,7 +140,8 @@ final class MirrorBench {
 
   private void sendUntilRefused(Site site) {
     var options = ProducerOptions.DEFAULT.withDeadline(Duration.ofMinutes(1));
-    List<Producer> producers = Stream.generate(() -> site.braid.producer(TOPIC, options)).limit(8).toList();
+    List<Producer> producers =
+        Stream.generate(() -> site.braid.producer(TOPIC, options)).limit(8).toList();
     AtomicBoolean refused = new AtomicBoolean();
     double due = System.currentTimeMillis();
     for (int i = 0, now = rate; now > 0 && !refused.get() && i < acked.length; i++, now = rate) {
@@ -205,7 +208,9 @@ final class MirrorBench {
   /** At the standby's site. */
   private static Process start(String command, Site from, Site to) throws Exception {
     String line = "bench/archive/far.py %s %s %s ./braid mirror %s %s --from %2$s --to %3$s";
-    var builder = new ProcessBuilder(line.formatted(ROUND_TRIP_MILLIS, from.seeds(), to.seeds(), command, TOPIC).split(" "));
+    var builder =
+        new ProcessBuilder(
+            line.formatted(ROUND_TRIP_MILLIS, from.seeds(), to.seeds(), command, TOPIC).split(" "));
     builder.environment().remove("JAVA_OPTS");
     return builder.inheritIO().start();
   }

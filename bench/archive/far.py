@@ -23,7 +23,7 @@ async def carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, seco
     loop = asyncio.get_running_loop()
     with suppress(OSError):
         while data := await reader.read(1 << 20):
-            loop.call_later(seconds, lambda it: writer.is_closing() or writer.write(it), data)
+            loop.call_later(seconds, lambda it: None if writer.is_closing() else writer.write(it), data)
     loop.call_later(seconds, writer.close)
 
 

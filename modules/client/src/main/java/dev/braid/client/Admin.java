@@ -1,12 +1,11 @@
 package dev.braid.client;
 
-import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneExtent;
-import dev.braid.protocol.model.LaneState;
+import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;

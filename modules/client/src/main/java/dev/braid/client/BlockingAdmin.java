@@ -1,7 +1,5 @@
 package dev.braid.client;
 
-import dev.braid.protocol.model.LogState;
-import java.util.ArrayList;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Founder;
@@ -12,8 +10,8 @@ import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
-import dev.braid.protocol.model.LaneState;
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
@@ -29,6 +27,7 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

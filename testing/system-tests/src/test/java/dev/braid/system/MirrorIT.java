@@ -1,11 +1,11 @@
 package dev.braid.system;
 
-import dev.braid.client.NamedProducer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.BraidException;
+import dev.braid.client.NamedProducer;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.SendException;
@@ -432,7 +432,9 @@ class MirrorIT {
     Wait.until(
         () ->
             assertThatCode(
-                    () -> lanes.addAll(site.admin.inspectLanes(site.admin.cluster(), log, topic).lanes()))
+                    () ->
+                        lanes.addAll(
+                            site.admin.inspectLanes(site.admin.cluster(), log, topic).lanes()))
                 .doesNotThrowAnyException());
     return lanes;
   }

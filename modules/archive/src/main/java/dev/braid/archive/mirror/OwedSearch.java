@@ -29,14 +29,19 @@ record OwedSearch(Admin source, Admin standby) {
     LongPredicate isFirstOwed = owedOf(doubt, false);
     long next = firstIn(standby, within, _ -> true);
     Span first = new Span(within.lane(), within.range(), next, Math.min(next + 1, within.to()));
-    return firstIn(standby, first, isFirstOwed) == next ? next : firstIn(standby, within, owedOf(doubt, true));
+    return firstIn(standby, first, isFirstOwed) == next
+        ? next
+        : firstIn(standby, within, owedOf(doubt, true));
   }
 
   /** Knows all the owed messages, or only the first of each span. */
   private LongPredicate owedOf(Placement.Doubt doubt, boolean all) {
     LongStream.Builder digests = LongStream.builder();
     for (Span span : doubt.owed()) {
-      firstIn(source, span, digest -> {
+      firstIn(
+          source,
+          span,
+          digest -> {
             digests.add(digest);
             return !all;
           });
@@ -49,7 +54,12 @@ record OwedSearch(Admin source, Admin standby) {
   private static long firstIn(Admin site, Span span, LongPredicate test) {
     long to = Math.min(span.to(), span.from() + MOST_OFFSETS);
     for (long from = span.from(); from < to; ) {
-      Page page = site.searchLane(span.lane(), span.range(), from, from == span.from() ? Math.min(to, from + FIRST_OFFSETS) : to);
+      Page page =
+          site.searchLane(
+              span.lane(),
+              span.range(),
+              from,
+              from == span.from() ? Math.min(to, from + FIRST_OFFSETS) : to);
       if (page.to() <= from) {
         throw new BraidException(
             new Problem(Problem.Code.UNAVAILABLE, "a deposed leader answered for " + span));

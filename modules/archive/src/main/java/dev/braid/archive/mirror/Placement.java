@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /**
  * Works out how far one group may be moved in one lane of a standby. It passes only messages that

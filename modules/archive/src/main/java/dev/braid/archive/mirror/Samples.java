@@ -45,7 +45,8 @@ final class Samples {
     List<Offsets.Row> copied =
         raised.stream()
             .filter(it -> it.range().overlaps(lane.range()))
-            .map(it -> new Offsets.Row(it.source(), it.range().intersect(lane.range()), it.offset()))
+            .map(
+                it -> new Offsets.Row(it.source(), it.range().intersect(lane.range()), it.offset()))
             .toList();
     long number = samples.isEmpty() ? 1 : samples.getLast().number + 1;
     samples.add(new Sample(number, lane.end(), copied));

@@ -1,19 +1,19 @@
 package dev.braid.archive.mirror;
 
-import dev.braid.protocol.model.StandbyWrite;
-import dev.braid.protocol.model.LogInfo;
-import dev.braid.protocol.model.Ids;
-import java.util.stream.Gatherers;
-import java.util.function.Function;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.CopyKind;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Problem;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /** A topic at one site, as of one view of its cluster. */
 record SiteTopic(Admin admin, ClusterView view, TopicInfo topic) {

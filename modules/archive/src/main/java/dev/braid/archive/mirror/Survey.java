@@ -1,19 +1,17 @@
 package dev.braid.archive.mirror;
 
-import dev.braid.protocol.model.LogState;
 import dev.braid.client.BraidException;
 import dev.braid.history.Offsets;
 import dev.braid.history.Span;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneState;
-import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.LogState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Gatherers;
 
 /**
  * What each log of a site had committed of a topic, at some moment after it was asked.
@@ -29,9 +27,14 @@ record Survey(Map<Long, LaneState> lanes, Map<Integer, LogState> answers, Set<In
   static Survey of(List<Map.Entry<Integer, Optional<LogState>>> logs) {
     Survey survey = new Survey(new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
     for (var log : logs) {
-      log.getValue().ifPresentOrElse(it -> survey.answers.put(log.getKey(), it), () -> survey.silent.add(log.getKey()));
+      log.getValue()
+          .ifPresentOrElse(
+              it -> survey.answers.put(log.getKey(), it), () -> survey.silent.add(log.getKey()));
     }
-    survey.answers.values().forEach(log -> log.lanes().forEach(it -> survey.lanes.put(it.lane(), it)));
+    survey
+        .answers
+        .values()
+        .forEach(log -> log.lanes().forEach(it -> survey.lanes.put(it.lane(), it)));
     return survey;
   }
 
@@ -77,7 +80,8 @@ record Survey(Map<Long, LaneState> lanes, Map<Integer, LogState> answers, Set<In
   /** Of a standby: how far it has each of its source's lanes. */
   Offsets copied() {
     Offsets offsets = new Offsets();
-    answers.values().stream().flatMap(it -> it.copied().stream())
+    answers.values().stream()
+        .flatMap(it -> it.copied().stream())
         .forEach(it -> offsets.raise(it.source(), it.range(), it.offset()));
     return offsets;
   }

@@ -1,12 +1,12 @@
 package dev.braid.archive.mirror;
 
-import dev.braid.protocol.model.StandbyWrite;
-import dev.braid.protocol.model.Ids;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.Span;
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.model.TopicRole;
 import java.time.Duration;
 import java.util.List;
@@ -111,7 +111,8 @@ public final class Switchover {
     source = source.refreshed();
     standby = standby.unchanged();
     int first = standby.inEachLog(log -> log).getFirst();
-    List<byte[]> pages = source.inEachLog(log -> numbersIn(source, log)).stream().flatMap(List::stream).toList();
+    List<byte[]> pages =
+        source.inEachLog(log -> numbersIn(source, log)).stream().flatMap(List::stream).toList();
     if (!pages.isEmpty()) {
       List<byte[]> merged = numbersIn(standby, write(first, pages));
       standby.inEachLog(log -> write(log, merged));
@@ -120,7 +121,9 @@ public final class Switchover {
   }
 
   private static List<byte[]> numbersIn(SiteTopic site, int log) {
-    return site.admin().exportNumbers(site.view(), log, site.topic().id()).stream().filter(it -> it.length > 0).toList();
+    return site.admin().exportNumbers(site.view(), log, site.topic().id()).stream()
+        .filter(it -> it.length > 0)
+        .toList();
   }
 
   /** Returns the log. */

@@ -1,9 +1,9 @@
 package dev.braid.archive.mirror;
 
-import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneState;
+import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.StandbyWrite;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,7 +146,7 @@ final class Tracker {
     long now = System.nanoTime();
     Map<Long, Long> since = new HashMap<>();
     for (int log : copies.answers().keySet()) {
- for (LogState.Copied copied : copies.answers().get(log).copied()) {
+      for (LogState.Copied copied : copies.answers().get(log).copied()) {
         if (originals.isRetired(copied.source())) {
           since.put(copied.source(), retiredAt.getOrDefault(copied.source(), now));
           if (now - since.get(copied.source()) > REMEMBER_RETIRED.toNanos()) {

@@ -72,13 +72,19 @@ class GroupPlacementTest {
   private void track() {
     LaneState lane = lane(STANDBY, stored.size(), placed);
     List<LogState.Copied> marks =
-        copied.rows().stream().map(it -> new LogState.Copied(it.lane(), it.range(), it.offset())).toList();
+        copied.rows().stream()
+            .map(it -> new LogState.Copied(it.lane(), it.range(), it.offset()))
+            .toList();
     samples.add(survey(new LogState(List.of(lane), marks)));
-    Survey source = survey(new LogState(SOURCES.stream().map(it -> lane(it, Long.MAX_VALUE, handled)).toList(), List.of()));
+    Survey source =
+        survey(
+            new LogState(
+                SOURCES.stream().map(it -> lane(it, Long.MAX_VALUE, handled)).toList(), List.of()));
     SourceProgress progress = SourceProgress.of(GROUP, source, source).orElseThrow();
     new Placement(lane, lane.groups().getFirst(), progress, samples)
         .write()
-        .ifPresent(write -> write.slices().forEach(it -> placed.raise(STANDBY, it.range(), it.offset())));
+        .ifPresent(
+            write -> write.slices().forEach(it -> placed.raise(STANDBY, it.range(), it.offset())));
     for (int offset = 0; offset < stored.size(); offset++) {
       Copy copy = stored.get(offset);
       if (copy.offset >= at(handled, copy.part)) {
@@ -93,7 +99,9 @@ class GroupPlacementTest {
 
   private static LaneState lane(long id, long end, Offsets progress) {
     List<Reached> slices =
-        progress.rowsIn(id, Range.ALL).stream().map(it -> new Reached(it.range(), it.offset())).toList();
+        progress.rowsIn(id, Range.ALL).stream()
+            .map(it -> new Reached(it.range(), it.offset()))
+            .toList();
     var cursor = new LaneState.OfGroup(GROUP.id(), slices, List.of(), false);
     return new LaneState(id, Range.ALL, 0, end, id == STANDBY, 0, List.of(cursor));
   }

@@ -1,11 +1,11 @@
 package dev.braid.broker.controller;
 
-import dev.braid.protocol.model.TopicRole;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fork;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -113,7 +113,11 @@ final class CatalogMerge {
       if (other.isPresent() || isNewToThem(topic.id())) {
         topics.put(
             topic.id(),
-            other.filter(it -> prevails(it.settings(), topic.settings())).orElse(topic).withName(other.filter(it -> isLater(it.role(), topic.role())).orElse(topic).name()));
+            other
+                .filter(it -> prevails(it.settings(), topic.settings()))
+                .orElse(topic)
+                .withName(
+                    other.filter(it -> isLater(it.role(), topic.role())).orElse(topic).name()));
       } else if (ours.lineage().lanes().stream()
           .anyMatch(lane -> lane.topic() == topic.id() && reports.mayHaveServed(lane.log()))) {
         throw new ConflictException(
@@ -130,7 +134,9 @@ final class CatalogMerge {
         .forEach(it -> topics.put(it.id(), withFreeName(it)));
   }
 
-  /** If both sides have made changes, a fence or a promotion stands: the other site relies on it. */
+  /**
+   * If both sides have made changes, a fence or a promotion stands: the other site relies on it.
+   */
   private boolean isLater(TopicRole their, TopicRole our) {
     return theirsIsLater || their == TopicRole.FENCED || our == TopicRole.STANDBY;
   }

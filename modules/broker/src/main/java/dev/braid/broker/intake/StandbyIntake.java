@@ -1,10 +1,10 @@
 package dev.braid.broker.intake;
 
-import dev.braid.broker.lane.WatermarkTable;
 import dev.braid.broker.lane.Batch;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.StandbyLanes;
+import dev.braid.broker.lane.WatermarkTable;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.load.Meter;
 import dev.braid.broker.load.Meters;
@@ -69,13 +69,15 @@ public final class StandbyIntake {
   private Result answerTo(Operation.OnLog question) {
     return switch (question) {
       case Operation.ExportNumbers export -> numbers(export, PRODUCERS_PER_PAGE);
-      case Operation.InspectLanes _ -> new Result.LaneStates(StandbyLanes.stateOf(context.lanes(), question.topic()));
+      case Operation.InspectLanes _ ->
+          new Result.LaneStates(StandbyLanes.stateOf(context.lanes(), question.topic()));
     };
   }
 
   private Result numbers(Operation.ExportNumbers export, int producers) {
     long now = context.lanes().clock().uptimeMillis();
-    WatermarkTable.Page page = table.export(export.topic(), Range.ALL, export.from(), producers, now);
+    WatermarkTable.Page page =
+        table.export(export.topic(), Range.ALL, export.from(), producers, now);
     return page.rows().length > PAGE_BYTES && producers > 1
         ? numbers(export, producers / 2)
         : new Result.Numbers(StandbyLanes.ofNamedProducers(page), page.next());

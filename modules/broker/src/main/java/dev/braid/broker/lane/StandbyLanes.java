@@ -1,9 +1,9 @@
 package dev.braid.broker.lane;
 
-import dev.braid.protocol.model.LogState;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.LaneState;
+import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.StandbyWrite;
@@ -73,7 +73,8 @@ public final class StandbyLanes {
         }
         case StandbyWrite.Handled handled -> standby.raise(handled);
         case StandbyWrite.Followed followed -> standby.raise(followed);
-        case StandbyWrite.Numbers it -> standby.table.merge(standby.topic, it.rows(), lanes.clock().uptimeMillis());
+        case StandbyWrite.Numbers it ->
+            standby.table.merge(standby.topic, it.rows(), lanes.clock().uptimeMillis());
         case StandbyWrite.Retired retired -> standby.table.remove(standby.topic, retired.source());
       }
     }
@@ -162,17 +163,28 @@ public final class StandbyLanes {
       for (var source : lanes.namedProducers().table().of(topic).entrySet()) {
         for (Watermarks.Mark it : source.getValue().marks()) {
           if (source.getValue().owner() == OWNER) {
-            copied.add(new LogState.Copied(source.getKey(), new Range(it.start(), it.end()), it.last()));
+            copied.add(
+                new LogState.Copied(source.getKey(), new Range(it.start(), it.end()), it.last()));
           }
         }
       }
     }
     return new LogState(
-        lanes.all().stream().filter(it -> it.info().topic() == topic).map(it -> stateOf(lanes, it)).toList(), copied);
+        lanes.all().stream()
+            .filter(it -> it.info().topic() == topic)
+            .map(it -> stateOf(lanes, it))
+            .toList(),
+        copied);
   }
 
   private static LaneState stateOf(Lanes lanes, Lane lane) {
-    return new LaneState(lane.id(), lane.info().range(), lane.index().start(), lane.end(), isStandby(lanes, lane), lane.followed,
+    return new LaneState(
+        lane.id(),
+        lane.info().range(),
+        lane.index().start(),
+        lane.end(),
+        isStandby(lanes, lane),
+        lane.followed,
         lane.cursors().stream().map(StandbyLanes::stateOf).toList());
   }
 

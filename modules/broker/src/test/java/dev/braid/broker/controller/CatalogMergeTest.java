@@ -1,6 +1,5 @@
 package dev.braid.broker.controller;
 
-import dev.braid.protocol.model.TopicRole;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.braid.broker.cluster.Fork;
 import dev.braid.broker.cluster.StartingLanes;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,11 +33,13 @@ class CatalogMergeTest {
     ClusterMetadata lost = history(7, "pay", 1);
     ClusterMetadata kept = history(7, "pay", 1);
     TopicInfo topic = lost.topic(1).orElseThrow();
-    lost.apply(new Change.TopicChanged(topic.withName(TopicRole.FENCED.nameOf("pay", 1)), List.of()));
+    lost.apply(
+        new Change.TopicChanged(topic.withName(TopicRole.FENCED.nameOf("pay", 1)), List.of()));
     kept.apply(new Change.TermBegun(8));
     kept.apply(new Change.TopicChanged(topic, List.of()));
 
-    assertThat(new CatalogMerge(new Fork(2, lost, kept), null).topics.get(1).role()).isEqualTo(TopicRole.FENCED);
+    assertThat(new CatalogMerge(new Fork(2, lost, kept), null).topics.get(1).role())
+        .isEqualTo(TopicRole.FENCED);
   }
 
   private static CatalogMerge merge(int lostId, int otherId) throws ConflictException {

@@ -15,13 +15,11 @@ public record LaneState(
     long end,
     boolean isStandby,
     long followed,
-    
     List<OfGroup> groups) {
 
   public Optional<OfGroup> cursorOf(int group) {
     return groups.stream().filter(it -> it.group == group).findAny();
   }
-
 
   /**
    * One group's cursor.

@@ -12,9 +12,9 @@ public sealed interface StandbyWrite {
   /** Those of its records or rows. */
   default int bytes() {
     if (this instanceof Copy copy) {
- return copy.records.stream().mapToInt(ByteSlice::length).sum();
- }
- return this instanceof Numbers numbers ? numbers.rows.length : 0;
+      return copy.records.stream().mapToInt(ByteSlice::length).sum();
+    }
+    return this instanceof Numbers numbers ? numbers.rows.length : 0;
   }
 
   /**

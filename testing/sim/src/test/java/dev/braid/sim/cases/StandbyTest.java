@@ -127,7 +127,8 @@ class StandbyTest {
             new StandbyWrite.Copy(lane, 0, range, 0, 1, List.of(0L), one),
             new StandbyWrite.Copy(
                 lane, SOURCE, range, 0, 1, List.of(0L), List.of(ByteSlice.of(new byte[3]))),
-            new StandbyWrite.Numbers(lane, new byte[9]), new StandbyWrite.Handled(lane, 1, List.of()))) {
+            new StandbyWrite.Numbers(lane, new byte[9]),
+            new StandbyWrite.Handled(lane, 1, List.of()))) {
       assertThat(refusalOf(write(bad))).as("%s", bad).isEqualTo(Problem.Code.INVALID);
     }
     assertThat(write(copyFor(shop.startingLanes.getFirst(), 0, 50)))
