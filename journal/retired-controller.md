@@ -12,7 +12,7 @@ In the simulator they had a leader 7 ms after their start, and acknowledged a ne
 | Each node saves the last 12 addresses that a voter of the controller has left, in `node/former-voters`. Voters pass that list to their successors | `FormerVoterWatch` |
 | Once three of those are unused, the controller's leader dials each every 200 ms, and sends its metadata to a node of its cluster that answers | `FormerVoterWatch` |
 | If that shows every voter that the node knows to be retired or replaced, the node takes part in no log until it has caught up. If it has begun another history, it stops | `RetirementCheck`, `Fork.isControllerRetired` |
-| A restarted replica of the controller confirms no map and takes no command for 500 ms, so the dial comes first | `RetirementCheck` |
+| A restarted node confirms no map, and as a leader takes no command or append, for 500 ms, so the dial comes first | `RetirementCheck` |
 | No node offers its metadata to such a controller | `Offers` |
 
 Only a leader dials, so one folder that a restore missed stops nothing. A node that was merely down catches up as before. A declared restore has another ID, and refuses the dial.
@@ -26,15 +26,17 @@ Only a leader dials, so one folder that a restore missed stops nothing. A node t
 | Dial the seeds that are no longer listed | The runbook takes a retired node out of the seeds |
 | Keep the addresses in the metadata | That adds a field to a frozen format |
 | A client refuses a directory that is older than one it has seen | The clients that use their seeds are new ones, which have seen none |
-| No log reopens for 500 ms | Every restart beside an outage would pay, to protect only an idle producer's old route |
+| No log reopens for 500 ms | Every restart beside an outage would pay, even if the other replica led |
 
 ## What nothing can notice
 
 Suppose that the later cluster is down, or cannot reach the old disks at their old addresses, and no seed of theirs names it. Every byte that they read and receive is then what it would be after a power cut at the moment of the snapshots.
 After a power cut they must serve with no operator, so they serve here too. They stop once they are found, and an export reads what they have saved.
 
-A producer that still has a route to the old nodes needs no map, and may be acknowledged in the 200 ms before the dial. Voters that left under an earlier release are not remembered.
+A worker may be given old messages again in the 200 ms before the dial. Voters that left under an earlier release are not remembered.
 
 ## Wrong guesses
 
 An election was expected to take longer than the 200 ms between dials. Three replicas that have just heard each other's testimony elect at once, so the wait was added.
+
+That wait first held only maps and commands, since a send on an old route within those 200 ms seemed unlikely. But a producer that knows no other node retries all the time: with 40 of them, the old disks acknowledged sends on three seeds of five.

@@ -21,7 +21,7 @@ By reading, a node may also join two groups that are being merged, if it takes t
 
 ## Cost
 
-Once three voters have left, five dials a second to each of up to twelve addresses. For half a second after its restart, a replica of the controller confirms no map and takes no command.
+Once three voters have left, five dials a second to each of up to twelve addresses. For half a second after its restart, a node confirms no map, and as a leader takes no command or append.
 
 ## Test
 

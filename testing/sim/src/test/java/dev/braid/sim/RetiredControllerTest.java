@@ -12,6 +12,7 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,27 @@ class RetiredControllerTest {
     rollback.goBack();
 
     assertThatOnlyTheOthersServe();
+  }
+
+  /** They were idle meanwhile, so they know no other node, and need no map. */
+  @Test
+  void norForProducersThatKeepTryingTheirOldRoutes() {
+    List<SimProducer> producers =
+        Stream.generate(() -> cluster.producer("orders")).limit(40).toList();
+    producers.forEach(it -> world.network().isolate(it.machine()));
+    retire(founders);
+    world.network().heal();
+    List<Sent> sends = new ArrayList<>();
+    for (SimProducer producer : producers) {
+      sends.add(producer.send("k" + sends.size(), ""));
+      world.runFor(SECOND / 27);
+    }
+
+    rollback.goBack();
+
+    assertThatOnlyTheOthersServe();
+    List<Sent> acknowledged = sends.stream().filter(Sent::isSaved).toList();
+    assertThat(cluster.readAll()).containsAll(acknowledged);
   }
 
   @Test

@@ -33,7 +33,7 @@ final class RetirementCheck {
 
   void onRestarted() {
     waitUntil = node.nanos() + WAIT_NANOS;
-    awaitsAPeer = true;
+    awaitsAPeer = node.metadata().founding().replicas() > 1;
   }
 
   /** Of a message from another replica. The first shows that this process can be reached by now. */
@@ -45,7 +45,7 @@ final class RetirementCheck {
     return fork == null;
   }
 
-  /** Whether its replica of the controller may confirm a map, or take a command. */
+  /** Whether it may confirm a map, and take commands and appends. */
   boolean hasPassed() {
     return fork == null && node.nanos() >= waitUntil;
   }
