@@ -11,7 +11,14 @@ from hardware import within
 from judge import Judge
 
 from timetables import timetable
-from timetables.archive import MOST_MISSING_SECONDS, braid, fail_copiers, judge_groups, judge_lines, parse
+from timetables.archive import (
+    MOST_MISSING_SECONDS,
+    braid,
+    fail_copiers,
+    judge_groups,
+    judge_lines,
+    parse,
+)
 
 WEST = "127.0.0.1:7400"
 
