@@ -48,12 +48,13 @@ Each of the first four tests was seen to fail with its cure taken out.
 
 ## What the check and a reading found
 
-The timetable `grpc` kills and freezes each gateway at a seal. Both runs had three cores of a busy machine, where the check asks for five.
+The timetable `grpc` kills and freezes each gateway at a seal. All runs had three cores of a busy machine, where the check asks for five.
 
 | run | messages | lost, stored twice or out of order | longest write |
 | --- | --- | --- | --- |
 | First | 209,150 | 0 | **29 s** through gRPC; and 5.9 s for any client in a fault during which the machine stalled |
 | After the search was mended | 161,563, of which 60,129 through gRPC | 0 | 1.3 s after a kill, 2.9 s after a freeze |
+| On 8f408fb1, at a load of about 65. **It failed** B14 and B16, and one sale of four was not split | 290,220 | 0 | **29.9 s.** Native producers waited too, and the probe saw stalls throughout each wait that the report lists. It was not traced |
 
 **A wrong guess:** that the 29 s came from the order in which lanes were searched. Newest first is better, and was kept. But the cause was that a read past a lane's end did not give the end,
 so the search began at 2^63 and doubled its way down, in over 50 calls for each lane. It showed only when the windows were made to grow fourfold, overflowed, and failed `GrpcIT`.
