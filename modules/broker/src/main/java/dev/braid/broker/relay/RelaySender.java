@@ -8,7 +8,6 @@ import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.Reply;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,14 +45,11 @@ final class RelaySender implements Connection.Listener {
   /** So much is worth a packet, and waits for no tick. A frame holds no more, or one request. */
   private static final int FULL_WEIGHT = 16 << 10;
 
-  private record Waiting(FromClient request, long since) {}
-
   private final NodeContext node;
   private final int to;
   private final String principal;
   private final Consumer<PeerMessage.RelayedBack> replies;
   private final ForwardingRoom.Charge charge;
-  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final RelayTick tick;
   private final Runnable onTurnEnded = this::onTurnEnded;
   private Connection connection;
@@ -65,7 +61,7 @@ final class RelaySender implements Connection.Listener {
   /** Whether a dial has failed or timed out since the last welcome. */
   private boolean dialFailed;
 
-  private long waitingWeight;
+  private RelayQueue waiting = new RelayQueue();
   private RelayWindow inFlight = new RelayWindow();
   private long silentSince;
   private boolean crowded;
@@ -107,9 +103,9 @@ final class RelaySender implements Connection.Listener {
   }
 
   private boolean isFull() {
-    return waitingWeight >= WAITING_WEIGHT
+    return waiting.weight() >= WAITING_WEIGHT
         || !charge.hasRoom()
-        || (!waiting.isEmpty() && node.nanos() - waiting.peek().since >= WAITING_NANOS);
+        || waiting.waitedNanos(node.nanos()) >= WAITING_NANOS;
   }
 
   /** It may be lost, as it may on any connection. */
@@ -123,9 +119,8 @@ final class RelaySender implements Connection.Listener {
     if ((connection == null && !detoured) || isFull()) {
       lostAt = node.nanos();
     } else {
-      waiting.add(new Waiting(request, node.nanos()));
-      waitingWeight += RelayReceiver.weigh(request);
-      charge.set(waitingWeight + inFlight.weight());
+      waiting.add(request, node.nanos());
+      charge.set(waiting.weight() + inFlight.weight());
       if (!awaitsEndOfTurn) {
         awaitsEndOfTurn = true;
         node.loop().execute(onTurnEnded);
@@ -202,7 +197,7 @@ final class RelaySender implements Connection.Listener {
 
   /** While the relay is busy or the way is crowded, requests wait a moment to share a packet. */
   private void pump() {
-    long tickNanos = tick.isBusy(node.nanos()) && waitingWeight < FULL_WEIGHT ? RelayTick.NANOS : 0;
+    long tickNanos = tick.isBusy(node.nanos()) && waiting.weight() < FULL_WEIGHT ? RelayTick.NANOS : 0;
     long gapNanos = Math.max(tickNanos, inFlight.isEmpty() ? 0 : inFlight.gapNanos());
     long early = flushedAt + gapNanos - node.nanos();
     if (early <= 0) {
@@ -213,7 +208,7 @@ final class RelaySender implements Connection.Listener {
       flushDue = true;
       node.loop().schedule(early, this::onFlushDue);
     }
-    charge.set(waitingWeight + inFlight.weight());
+    charge.set(waiting.weight() + inFlight.weight());
   }
 
   private void onFlushDue() {
@@ -226,18 +221,17 @@ final class RelaySender implements Connection.Listener {
     silentSince = inFlight.isEmpty() ? now : silentSince;
     flushedAt = now;
     List<FromClient> requests = new ArrayList<>();
-    int waitedMillis = (int) ((now - waiting.element().since) / Clock.MILLISECOND);
+    int waitedMillis = (int) (waiting.waitedNanos(now) / Clock.MILLISECOND);
     long room = FULL_WEIGHT;
     do {
-      FromClient request = waiting.remove().request;
+      FromClient request = waiting.remove();
       int weight = RelayReceiver.weigh(request);
       requests.add(request);
       room -= weight;
-      waitingWeight -= weight;
       inFlight.onSent(now, weight);
     } while (inFlight.hasRoom()
         && !waiting.isEmpty()
-        && RelayReceiver.weigh(waiting.peek().request) <= room);
+        && RelayReceiver.weigh(waiting.next()) <= room);
     boolean busy = tick.isBusy(now);
     allowedNanos = busy ? RelayReceiver.BUSY_QUIET_NANOS : 0;
     PeerMessage.Relayed relayed = new PeerMessage.Relayed(busy, waitedMillis, requests);
@@ -274,8 +268,7 @@ final class RelaySender implements Connection.Listener {
   private void hangUp() {
     disconnect();
     crowded = false;
-    waiting.clear();
-    waitingWeight = 0;
+    waiting = new RelayQueue();
     inFlight = new RelayWindow();
     charge.set(0);
     lostAt = node.nanos();
