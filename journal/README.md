@@ -31,6 +31,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Batch frames, and a node's cost for each message](batch-frames.md)
 - [Runs at full size](full-size-runs.md)
 - [A quiet message's packets and waits at full size](packets-and-waits.md), and TLS's handshakes there
+- [Eighteen brokers, each with its full load](eighteen-brokers.md): BBR, naps and ticks are not what makes the tail
 - [The loop works its own sockets](loop-sockets.md)
 - [One loop with helpers, or several loops](several-loops.md)
 - [What may limit `bulk`](bulk-limits.md)

@@ -27,3 +27,20 @@ It does not help lane-mates where the sale alone is more than the node can take.
 ## What it costs
 
 Six copies of the children's routes for each producer; no other number was tried. Producers that hear the news are not paced by `Redirects`, but they have no backlog either.
+
+## Lane-mates at the relays
+
+Producers that send before they hear the news must still be refused. They wait at their relays, and lane-mates waited behind them.
+Now, once a relay has a backlog for a node, it finds any key that makes most of it, and other keys overtake that one (`RelayQueue`). The key keeps a turn in four, and each client's requests keep their order.
+
+`RelayedSplitTest` has 9 simulated brokers, 8,000 producers of two connections each, and a sale that rises as Tallyway's does for 0.6 s. Seeds 11, 12 and 13:
+
+| Events a second on the parent's node, at 4 for a relayed send | | Lane-mates' p99, ms | The hot key's longest wait |
+| --- | --- | --- | --- |
+| 40,000 | one queue | 576, 587, 502 | 1,020, 927, 854 |
+| | **overtaking** | 321, 301, 294 | 1,040, 1,039, 946 |
+| 28,000 | one queue | 1,183, 1,184, 1,130 | 2,313, 1,864, 1,949 |
+| | **overtaking** | 752, 697, 887 | 2,261, 2,328, 2,383 |
+
+At 60,000 events it changed nothing, on one seed. The rest of the wait is in the node, behind what the relays' windows had already let through.
+Deferring only sends to lanes known to be sealed would be narrower, but a relay hears of the seal too late. That was not built.

@@ -6,15 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.protocol.codec.MalformedException;
-import dev.braid.sim.world.SimNetwork;
 import dev.braid.client.ProducerOptions;
+import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.SimNetwork;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +52,8 @@ class RelayedSplitTest {
     cluster.await("all is answered", () -> cluster.history().pending() == 0);
 
     System.out.printf(
-        "ms: lane-mates' p90 %d, p99 %d; the hot key's longest wait %d%n", millisAt(0.9, mates), millisAt(0.99, mates), millisAt(1, hot));
+        "ms: lane-mates' p90 %d, p99 %d; the hot key's longest wait %d%n",
+        millisAt(0.9, mates), millisAt(0.99, mates), millisAt(1, hot));
     assertThat(cluster.marks().get("intake.redirected")).isGreaterThan(PRODUCERS / 4);
     assertThat(millisAt(0.99, mates)).isLessThan(millisAt(1, hot) / 2);
     assertThat(cluster.readAll()).hasSameSizeAs(cluster.history().sends());

@@ -197,7 +197,8 @@ final class RelaySender implements Connection.Listener {
 
   /** While the relay is busy or the way is crowded, requests wait a moment to share a packet. */
   private void pump() {
-    long tickNanos = tick.isBusy(node.nanos()) && waiting.weight() < FULL_WEIGHT ? RelayTick.NANOS : 0;
+    long tickNanos =
+        tick.isBusy(node.nanos()) && waiting.weight() < FULL_WEIGHT ? RelayTick.NANOS : 0;
     long gapNanos = Math.max(tickNanos, inFlight.isEmpty() ? 0 : inFlight.gapNanos());
     long early = flushedAt + gapNanos - node.nanos();
     if (early <= 0) {
