@@ -58,8 +58,45 @@ Three classes were parted. Steward became `Leadership`, over `FollowerProgress`,
 The reading also found [bugs](bugs.md), all in code that the simulator does not run, or runs only at small sizes. The worst was in the list that
 `UnansweredSends` replaced: it was unlinked only from its head, so one stuck send kept every later one in memory.
 
+## The third reading: cycles and full files
+
+24 seeds of the system and 40 of the log gave the same digests before and after all of these together.
+
+| was | is |
+| --- | --- |
+| `Session` served clients, peers and tunnels, told apart by flags and nulls | It holds the connection, and one stage at a time: `Handshake`, then `ClientSession` or `PeerSession` |
+| An empty read meant "damaged" or "just compacted" | `ReadResult` is `Found`, `Retry` or `Damaged`. Only `LaneReads` answers differently: it no longer tells a client of damage that is not there. The other callers read again later either way |
+| 13 classes of `broker.group` formed one cycle, through the fields of `LaneDelivery` | Each part gets a `GroupLane`, which knows no part, and an interface to its owner: `SliceOwner`, `Slices` or `BacklogReader.Owner`. `DependenciesTest` keeps it so. A worker's report now costs one more look-up, of its sender's delivery |
+| Seven files had 492 to 499 lines | `PeerLine` left `Peers`, `Handover` left `SliceSender`, `LeaderReports` left `ClusterMetadata`, `ControllerSearch` left `MetadataCache`, `ResendOrder` left `BufferedProducer`, `SnapshotFetches` left `Replica`, and `RaftOwner` left `Raft` |
+
+`intake`, `seal` and `controller` gained nine always-on checks, of their own accounts and of the order of their own steps. A broken one stops the node, so
+two likely ones were left out because we had not shown them to hold: that a lane is in one attempt at a time, and that the metadata's version never falls, since a recovery replaces it whole.
+
+### A warm-up without the simulator: tried, and not kept
+
+`SaleRehearsal` runs on `sim-world`, so that jar ships in every release. [The patch](trials/warm-up-in-memory.patch) runs it on a loop, a network and a disk of its own, of about 245 lines.
+It was to land only if it warmed the same code. We played each once under JaCoCo, counting `protocol`, `log`, `broker`, `client` and MicroRaft:
+
+| | methods run | of those, not run by the other | lines run | of those, not run by the other |
+| --- | ---: | ---: | ---: | ---: |
+| on `sim-world` | 4,616 | 57 | 15,601 | 190 |
+| in memory | 4,596 | 37 | 15,518 | 107 |
+
+It does not. Among the 57 are all of `SnapshotFetcher`, and a client's choice of another leader; among the 37 are the tunnels. The script asks for none of these, so each is warmed by an accident of timing.
+We did not time a cold start with it. To try again, first make the script ask for a refill and a tunnel.
+
+### `audit` is not yet folded into `check`
+
+Deleting it now would lose at least these:
+
+- **Separate machines.** `check` starts its nodes in its own namespaces, reads their logs, and takes every time from one monotonic clock.
+- **`REPLAY_ORDER`:** a repeat may go back to any message, but passes over none from there. `check` orders only first successes.
+- **`LINEAGE`:** each seal's children tile its parents, at the next epoch, and no lane is sealed twice. `check` tiles only the open lanes.
+- **Outages by log.** `audit` excuses a wait only if that message's log, or a parent's, had lost its majority. `check` excuses every log for the time that a timetable marks.
+
 ## Left, and why
 
+- **`PeerMessage`** has nearly 500 lines. It is one list of frames.
 - **`Replica` and `ProducerCore` are still over 400 lines.** The rest of each is one state machine, whose flags
   every step reads. Parting them would scatter transitions away from the state that they change.
 - **The client's `instanceof` ladders.** It is Java 17, which has no pattern switch.

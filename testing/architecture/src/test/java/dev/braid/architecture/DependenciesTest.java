@@ -5,6 +5,9 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsid
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +51,31 @@ class DependenciesTest {
   @Test
   void packagesFormNoCycles() {
     slices().matching("dev.braid.(**)").should().beFreeOfCycles().check(Project.CLASSES);
+  }
+
+  @Test
+  void theClassesOfDeliveryFormNoCycles() {
+    slices().assignedFrom(new DeliveryClasses()).should().beFreeOfCycles().check(Project.CLASSES);
+  }
+
+  /** A sealed class, its subclasses and the interface of their owner count as one. */
+  private static final class DeliveryClasses implements SliceAssignment {
+    private static final String PREFIX = "dev.braid.broker.group.";
+
+    @Override
+    public SliceIdentifier getIdentifierOf(JavaClass type) {
+      if (!type.getName().startsWith(PREFIX)) {
+        return SliceIdentifier.ignore();
+      }
+      String outermost = type.getName().substring(PREFIX.length()).replaceFirst("\\$.*", "");
+      return SliceIdentifier.of(
+          outermost.replaceFirst("ReplaySender|HeldSender|SliceOwner", "SliceSender"));
+    }
+
+    @Override
+    public String getDescription() {
+      return "the classes of delivery";
+    }
   }
 
   @ParameterizedTest(name = "{0} is used only in {1}")
