@@ -2,6 +2,7 @@
 
 **Decision.** A leader whose sends are late gives each producer a rate for its split keys, in its acknowledgements (`Throttle`). The producer sends them in batches at that rate (`Pacer`), and other keys at once.
 A log that is only late asks for no less than is offered, which makes producers batch. Only a log that is full asks for less.
+[Later changes](standing-queues.md) say when it begins, and for which keys.
 
 ## The problem
 A producer's window narrows at 100 ms of queueing, for each lane, and never below one send. With 2,000 producers and 20 children, that is a queue of 40,000 in front of the leaders, and other keys' sends share its sockets.

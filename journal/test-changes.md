@@ -1197,3 +1197,8 @@ This marked test of `UnrepairedRollbackTest` had never passed. It wanted the old
 `SlowNetworkTest.aNodeThatKeepsStallingIsNotTakenForASlowNetwork` stopped one leader for 70% of the time, and required that it go on leading. That breaks promise 6, and [is no longer wanted](stopping-nodes.md) where a peer carries the same load.
 Two tests replace it, with the same stalls. One keeps the name and the assertion, and gives traffic only to the stalling node, so that only the rule for networks could move its logs.
 The other keeps the traffic. It requires that every lane be quiet after 10 s, and that the node still lead nothing 20 s after the stalls. Taken for a poor network, it would be back in 4 s. Nobody else has read this change yet.
+
+## Small producers meet a standing delay
+
+`SmallProducersTest` requires that 20,000 producers are never paced, and as a control that 500 are. Its stalls are brief, and [no longer pace anyone](standing-queues.md), so the control failed.
+Both cases now also have one second in which every entry takes 30 ms more. The assertions are the same. Nobody else has read this change yet.

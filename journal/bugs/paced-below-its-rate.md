@@ -25,7 +25,7 @@ In the simulator, syncs were slow in spells under a sale of 3,000 a second, with
 | 50 ms, for 0.5 s in every 1 | 0.25 | 2.2 | 0.84 |
 | 80 ms, for 1 s in every 2 | 0.47 | 5.1 | 1.4 |
 
-A sale that fills a disk's bandwidth or a follower is now left to the windows, as it was before pacing. Neither that nor `oversized-sale` has been timed on real processes since.
+That left `oversized-sale` with no limit, so slow commits [count again in a large sale](../standing-queues.md), above the load at which the log was prompt.
 
 In one run of `disks` with the fix, no fault of one node held a write for 5 s. [Two outages still did](slow-after-an-outage.md).
 

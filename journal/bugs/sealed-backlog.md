@@ -54,6 +54,7 @@ A cheaper message would be speed work, which this round rules out.
 [Pacing](../pacing.md) has since cut other keys' median to a fifth. On 16 cores of a crowded host, their worst second was still 3.4 s, and a write waited 8.0 s.
 On 16 cores of [calm hosts](../quiet-runs.md), their worst second was 2,023 ms before pacing, 199 with it, and 745 once it no longer took slow commits for a full log. Each is one run, on a VM of its own.
 In `oversized-sale`, at 4325f85d, a write waited 8.3 s. Other keys had 62 to 151 ms in the sale, and 2 s as its backlog drained. Those messages were saved, and waited to be sent to a worker.
+That came again with no seal of their lanes: [pacing raised its limit while commits were slow](../standing-queues.md). With that fixed, shortened runs gave other keys 279 ms there, and 119 on 16 cores. Writes waited 11.1 and 5.5 s.
 
 ## Cost
 

@@ -16,14 +16,25 @@ The timetable `disks` has two outages, a few seconds apart. On six cores that CI
 
 The machine stalled through most of each example. Nothing was lost.
 
+A later run had four shared cores, and pacing that [begins with short batches](../standing-queues.md). Its figures were 4.0 and 7.5, and no other fault held a write for 3 s.
+
 ## Cause
 
-It is not known. In the one run that was followed, the hot key's backlog had not drained when the second outage began, so the first column adds up two recoveries. Pacing may still slow that drain.
+It is known in part. In the later run, the nodes' logs account for the second column:
+
+| part | seconds |
+| --- | ---: |
+| a third node is paused before the outage begins, and some sends are still waiting from then | up to 2 |
+| the check ends the outage when both nodes listen; they then open their logs, and elect the controller | 2.7 |
+| the controller admits their disks again, and the last log elects a leader | 1.0 |
+| ten seconds of sends drain through two cold JVMs | the rest |
+
+In an earlier run, the hot key's backlog had not drained when the second outage began, so the first column added up two recoveries.
 
 ## Why it is open
 
-No fix was built.
+No fix was built. Most of the wait is a JVM's start on a starved machine.
 
 ## Test
 
-Cannot be tested: only `testing/check/run disks` on a starved machine has shown it so far.
+`PromisesIT`, which runs `testing/check/run disks`. It misses only on a starved machine.

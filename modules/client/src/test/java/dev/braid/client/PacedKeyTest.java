@@ -16,10 +16,12 @@ import dev.braid.protocol.wire.Reply;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A key is split in two, and its log asks for a second between its sends. */
+/** Two keys are split, and their log asks for a second between the hot one's sends. */
 class PacedKeyTest {
   private final FakeHost fake = new FakeHost();
   private final LaneConnection wire = new LaneConnection(fake);
@@ -28,10 +30,18 @@ class PacedKeyTest {
 
   @BeforeEach
   void splitAndPace() {
-    Range key = Range.ofKey("hot");
-    long[] cuts = {0, key.start(), key.start() + key.width() / 2, key.end(), Position.END};
+    long[] cuts =
+        LongStream.concat(
+                LongStream.of(0, Position.END),
+                Stream.of("hot", "large")
+                    .map(Range::ofKey)
+                    .flatMapToLong(
+                        key ->
+                            LongStream.of(key.start(), key.start() + key.width() / 2, key.end())))
+            .sorted()
+            .toArray();
     List<Routes.ToLane> children =
-        IntStream.range(0, 4)
+        IntStream.range(0, cuts.length - 1)
             .mapToObj(i -> new Routes.ToLane(Ids.of(2 + i, 1), 1, new Range(cuts[i], cuts[i + 1])))
             .toList();
     var parent = new Reply.Moved.Ended(LaneConnection.LANE, Reply.Moved.Ended.UNSETTLED, 0);
@@ -59,6 +69,16 @@ class PacedKeyTest {
     assertThat(wire.frames).hasSize(1);
     AppendsReader appends = wire.frames.get(0).reader();
     assertThat(List.of(appends.next(), appends.next())).containsExactly(true, false);
+  }
+
+  @Test
+  void anotherSplitKeyNeitherWaitsNorLiftsThePace() {
+    send("large", 10);
+    assertThat(wire.frames).hasSize(1);
+    answerTheLast(0);
+
+    send("hot", 10);
+    assertThat(wire.frames).isEmpty();
   }
 
   @Test

@@ -41,6 +41,12 @@ class PromisesIT {
     assertHeld("replaced", "B16", "B17");
   }
 
+  @Test
+  @KnownBug(value = "slow-after-an-outage", sometimes = true)
+  void noWriteWaitsOverFiveSecondsBeyondAnOutage() throws IOException {
+    assertHeld("disks", "B14");
+  }
+
   private void assertHeld(String timetable, String... promises) throws IOException {
     Path log = out.resolve("log");
     ProcessBuilder check =

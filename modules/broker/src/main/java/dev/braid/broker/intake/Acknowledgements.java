@@ -79,7 +79,7 @@ final class Acknowledgements {
             && itsOutcome == null;
     if (!covers) {
       beginRow(to);
-      rows.pace(throttleOfTopic.apply(append.topic).gapMicros());
+      rows.pace(throttleOfTopic.apply(append.topic).gapMicros(append.position));
       producer = append.producer;
       lane = append.lane;
       outcome = itsOutcome;

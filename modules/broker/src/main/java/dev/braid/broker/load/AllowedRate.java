@@ -10,6 +10,11 @@ final class AllowedRate {
   /** Producers that send less often have nothing to batch, and would hear of changes too late. */
   static final double LOWEST = 4;
 
+  /** From this up, a batch waits no longer than a send lingers anyway. */
+  private static final double HARMLESS = 400;
+
+  private static final int BATCH_SENDS = 8;
+
   private static final double DECREASE = 0.15;
 
   /** Once the queue has drained, it returns quickly to this share of what was too much. */
@@ -27,6 +32,9 @@ final class AllowedRate {
 
   private double perSecond;
 
+  /** About what a producer would send, with no limit. */
+  private double offered;
+
   /** It starts high, since the first queue may have been chance, while a sale is still growing. */
   private double leastIncrease = MOST_INCREASE;
 
@@ -35,12 +43,35 @@ final class AllowedRate {
   private double fullPerSecond = Double.POSITIVE_INFINITY;
   private double fullLoad = Double.POSITIVE_INFINITY;
 
-  AllowedRate(double perSecond) {
-    this.perSecond = perSecond;
+  AllowedRate(double offered) {
+    this.offered = offered;
+    this.perSecond = Math.max(offered, HARMLESS);
   }
 
   double perSecond() {
     return perSecond;
+  }
+
+  boolean isHarmless() {
+    return perSecond >= HARMLESS;
+  }
+
+  /** Then it only makes producers batch. */
+  boolean isAboveTheOffer() {
+    return perSecond > offered;
+  }
+
+  /** Changes the time that a batch takes. It leaves producers no backlog. */
+  void lengthenBatches(double millis) {
+    double seconds = BATCH_SENDS / perSecond + millis / 1_000;
+    perSecond =
+        Math.max(
+            seconds > BATCH_SENDS / HARMLESS ? BATCH_SENDS / seconds : HARMLESS,
+            Math.min(offered, perSecond));
+  }
+
+  void onBacklog() {
+    offered = Math.max(offered, perSecond);
   }
 
   long effectNanos() {

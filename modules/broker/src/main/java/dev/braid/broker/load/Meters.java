@@ -59,6 +59,12 @@ public final class Meters {
     return throttles.values().stream().anyMatch(Throttle::isLimiting);
   }
 
+  /** Whether the lane's topic is being paced for the sake of other keys than the lane's. */
+  public boolean isBystander(Lane lane) {
+    Throttle throttle = throttles.get(lane.info().topic());
+    return throttle != null && throttle.isLimiting() && !throttle.paces(lane);
+  }
+
   public void endPeriod() {
     delay.endPeriod();
     throttles.values().removeIf(throttle -> throttle.isUnused(clock.nanos()));

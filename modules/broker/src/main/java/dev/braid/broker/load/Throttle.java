@@ -3,6 +3,8 @@ package dev.braid.broker.load;
 import dev.braid.broker.Tuning;
 import dev.braid.broker.lane.Append;
 import dev.braid.broker.lane.Lane;
+import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
 import org.agrona.collections.Long2LongCounterMap;
 
@@ -20,6 +22,15 @@ public final class Throttle {
   /** A pause, such as a collection, makes only one period late. */
   private static final int LATE_PERIODS = 2;
 
+  /** Under a load that has fitted, a delay must stand for this long. */
+  private static final int STANDING_PERIODS = 8;
+
+  /** In each late period, batches lengthen by this many times the delay above the target. */
+  private static final int BATCHING_GAIN = 8;
+
+  /** After this long with no late spell and no backlog, the limit rises as fast as it may. */
+  private static final long CALM_NANOS = Clock.SECOND;
+
   /** A first limit that is only to make producers batch is this many times their rate. */
   private static final double HEADROOM = 1.25;
 
@@ -35,21 +46,39 @@ public final class Throttle {
   /** Nor are they, if it is still slow once they have fallen to this share of their peak. */
   private static final double LEAST_OF_PEAK = 0.8;
 
+  /** While it is slow for no fault of theirs, the limit stays. After this, the delay is usual. */
+  private static final int UNHELPED_PERIODS = 20;
+
+  /** Commits that take this many times the target show a full log, if its load could fill it. */
+  private static final int FULL_TARGETS = 2;
+
+  /** Fewer messages a second fill no leader, whatever a lane's limit is. */
+  private static final int LEAST_FILLING_RATE = 10_000;
+
   /**
    * No limit could halve what slower producers send. And an order's few events alone look like 3 a
    * second.
    */
   private static final double LEAST_PACED_RATE = 2 * AllowedRate.LOWEST;
 
-  /** Above this a batch waits no longer than a send lingers anyway. */
-  private static final double HARMLESS_LIMIT = 400;
+  /** Up to this many times a load is much the same load. */
+  private static final double SAME_LOAD = 1.15;
 
+  private static final int CARRYING_PERIODS = 14;
+
+  /** Batches that shorten by this in each period add about a quarter to the load. */
+  private static final int RELEASE_MILLIS = 25;
+
+  private static final long STALE_NANOS = 3 * PERIOD_NANOS;
   private static final long SMOOTHING_NANOS = 8 * PERIOD_NANOS;
   private static final long MEMORY_NANOS = 30 * Clock.SECOND;
+
+  private static final long KEY_WIDTH = Position.keyRange(0).width();
 
   private final Tuning tuning;
   private final Median measured = new Median();
   private final Median reported = new Median();
+  private final LargestKeys keys = new LargestKeys();
   private Period period;
   private int latePeriods;
   private int fullPeriods;
@@ -62,6 +91,15 @@ public final class Throttle {
   // The split keys' load, where 1 is a lane's limit: over some periods, and at its highest of late.
   private double load;
   private double peakLoad;
+
+  // What the log has lately carried promptly: under any limit, and under none.
+  private double promptLoad;
+  private double carriedLoad;
+
+  private double excessMillis;
+  private int unhelpedPeriods;
+  private long lateAt;
+  private long limitedAt;
 
   /** Null while there is none. */
   private AllowedRate limit;
@@ -98,8 +136,10 @@ public final class Throttle {
   }
 
   /** The time that each producer is to leave for each message of a split key; or 0. */
-  public long gapMicros() {
-    return limit == null ? 0 : (long) Math.ceil(1e6 / limit.perSecond());
+  public long gapMicros(long position) {
+    return limit == null || keys.isSmall(Position.keyStart(position))
+        ? 0
+        : (long) Math.ceil(1e6 / limit.perSecond());
   }
 
   /**
@@ -107,11 +147,19 @@ public final class Throttle {
    * report is of its producer's backlog.
    */
   public void onSaved(Append append, Lane lane, long commitNanos, long now) {
-    boolean isSplit = lane.info().range().isWithinOneKey();
+    boolean isSplit =
+        isPartOfAKey(lane) && isOfTheSale(append.position, append.count(), append.recordBytes());
     int bytes = append.recordBytes() / append.count();
     for (int i = 0; i < append.count(); i++) {
       onSaved(append.producer, bytes, append.delayMillis, isSplit, commitNanos, now);
     }
+  }
+
+  /** Notes a split key's messages. Under a limit, a small one counts among the other keys. */
+  boolean isOfTheSale(long position, int messages, int bytes) {
+    long key = Position.keyStart(position);
+    keys.add(key, messages, bytes);
+    return !isLimiting() || !keys.isSmall(key);
   }
 
   void onSaved(
@@ -141,6 +189,15 @@ public final class Throttle {
     return limit != null;
   }
 
+  boolean paces(Lane lane) {
+    return isPartOfAKey(lane) && gapMicros(lane.info().range().start()) > 0;
+  }
+
+  private static boolean isPartOfAKey(Lane lane) {
+    Range range = lane.info().range();
+    return range.isWithinOneKey() && range.width() < KEY_WIDTH;
+  }
+
   public boolean isUnused(long now) {
     return now - period.began > MEMORY_NANOS;
   }
@@ -154,34 +211,52 @@ public final class Throttle {
     load += (latest - load) * Math.min(1, (double) (now - period.began) / SMOOTHING_NANOS);
     peakLoad = Math.max(load, peakLoad * (1 - (double) (now - period.began) / MEMORY_NANOS));
 
-    behindAt = isLimiting() && 4 * period.behind > period.messages ? now : behindAt;
-    double queue = judge(measured.take(), reported.take());
+    keys.endPeriod(latest >= LEAST_LOAD);
+    // At first, sends still bring reports of round trips, which would pass for a backlog.
+    if (isLimiting() && now - limitedAt > STALE_NANOS && 4 * period.behind > period.messages) {
+      behindAt = now;
+      limit.onBacklog();
+    }
+    double queue = judge(measured.take(), reported.take(), mayFill(period.messages / seconds, now));
+    lateAt = latePeriods >= LATE_PERIODS ? now : lateAt;
     double typical = period.typicalMessages() / seconds;
     // After a stall, one period saves the sends of several.
     double sustained = latest > load ? typical * load / latest : typical;
-    if (!isLimiting() && latePeriods >= LATE_PERIODS && sustained >= LEAST_PACED_RATE) {
+    boolean standing = latePeriods >= (hasFitted() ? STANDING_PERIODS : LATE_PERIODS);
+    if (!isLimiting() && standing && sustained >= LEAST_PACED_RATE) {
       limit = new AllowedRate(fullPeriods >= LATE_PERIODS ? typical : HEADROOM * typical);
+      limitedAt = now;
       behindAt = now;
     }
     if (isLimiting()) {
       adjust(now, queue);
+    } else if (latePeriods == 0) {
+      carriedLoad += (load - carriedLoad) / CARRYING_PERIODS;
     }
     period = new Period(now);
   }
 
   /**
    * Returns the queue for which the split keys are to blame. Above 1, the log is full. Slow commits
-   * alone do not show that: a busy host or disk slows them at any rate.
+   * show that only above the load at which it was prompt: a busy host or disk slows them too.
    */
-  private double judge(int commitMillis, int reportedMillis) {
+  private double judge(int commitMillis, int reportedMillis, boolean mayFill) {
     double target = Math.max(TARGET_MILLIS, 2 * usualMillis);
     int millis = Math.max(commitMillis, reportedMillis);
     recentCommitMillis = Math.max(commitMillis, FADING * recentCommitMillis);
     double queue = reportedMillis / Math.max(target, QUEUED_COMMITS * recentCommitMillis);
+    boolean slow = mayFill && millis > FULL_TARGETS * target;
+    if (slow && load > promptLoad) {
+      queue = Math.max(queue, millis / (FULL_TARGETS * target));
+    }
     boolean blameless = load < Math.max(LEAST_LOAD, isLimiting() ? LEAST_OF_PEAK * peakLoad : 0);
     latePeriods = millis > target && !blameless ? latePeriods + 1 : 0;
     fullPeriods = queue > 1 && !blameless ? fullPeriods + 1 : 0;
-    if (blameless && isLimiting() && millis > target) {
+    boolean unhelped = blameless ? isLimiting() && millis > target : slow && queue <= 1;
+    promptLoad += millis > target ? 0 : (load - promptLoad) / CARRYING_PERIODS;
+    unhelpedPeriods = unhelped ? unhelpedPeriods + 1 : 0;
+    excessMillis = millis - target;
+    if (unhelpedPeriods > UNHELPED_PERIODS) {
       usualMillis += (target - usualMillis) / 4;
     } else if (millis < usualMillis || (blameless && !isLimiting())) {
       usualMillis += Math.signum(millis - usualMillis) * Math.max(usualMillis, 2) / 16;
@@ -189,19 +264,44 @@ public final class Throttle {
     return blameless ? 0 : queue;
   }
 
-  /** A log that is late, but not full, makes producers batch, and leaves them no backlog. */
+  /** Longer batches come first, by as much as the log is late. They leave no backlog. */
   private void adjust(long now, double queue) {
+    if (latePeriods >= LATE_PERIODS && limit.isAboveTheOffer()) {
+      limit.lengthenBatches(BATCHING_GAIN * excessMillis);
+    }
+    if (latePeriods == 0 || !limit.isAboveTheOffer()) {
+      adjustRate(now, queue);
+    }
+  }
+
+  private void adjustRate(long now, double queue) {
+    boolean caughtUp = now - behindAt >= limit.effectNanos();
     if (fullPeriods >= LATE_PERIODS) {
       limit.onFull(now, queue, load);
       behindAt = now;
-    } else if (latePeriods >= LATE_PERIODS && now - behindAt >= limit.effectNanos()) {
+    } else if (latePeriods >= LATE_PERIODS && caughtUp) {
       limit.decrease(1);
       behindAt = now;
-    } else if (now - behindAt > Clock.SECOND
-        && (limit.perSecond() > HARMLESS_LIMIT || load < LEAST_LOAD)) {
+    } else if (excessMillis <= 0 && caughtUp && hasFitted()) {
+      limit.lengthenBatches(-RELEASE_MILLIS);
+      limit = limit.isHarmless() ? null : limit;
+    } else if (now - behindAt > Clock.SECOND && (limit.isHarmless() || load < LEAST_LOAD)) {
       limit = null;
-    } else if (fullPeriods == 0 && (latePeriods == 0 || behindAt == now)) {
-      limit.increase(now, queue, load);
+    } else if (fullPeriods == 0 && unhelpedPeriods == 0 && (latePeriods == 0 || behindAt == now)) {
+      limit.increase(now, caughtUp && now - lateAt > CALM_NANOS ? 0 : queue, load);
     }
+  }
+
+  /** Whether the sale is large, has never fitted, and has had time to come in batches. */
+  private boolean mayFill(double rate, long now) {
+    return isLimiting()
+        && rate >= LEAST_FILLING_RATE
+        && !hasFitted()
+        && now - limitedAt > 2 * limit.effectNanos();
+  }
+
+  /** Then a delay has some other cause than the load, and will probably pass. */
+  private boolean hasFitted() {
+    return load <= SAME_LOAD * carriedLoad;
   }
 }

@@ -31,7 +31,10 @@ class SmallProducersTest {
     assertThat(pacedShare(500, new Random(seed))).isPositive();
   }
 
-  /** An entry takes 11 ms, but for one in fifteen, which meets a stall of 20 ms in the mean. */
+  /**
+   * An entry takes 11 ms, but for one in fifteen, which meets a stall of 20 ms in the mean. In one
+   * second, every entry takes 30 ms more.
+   */
   private static double pacedShare(int producers, Random random) {
     Throttle throttle = new Throttle(Tuning.DEFAULT, 0);
     long now = 0;
@@ -43,6 +46,7 @@ class SmallProducersTest {
     for (int next = 0; next < events.size(); ) {
       long proposedAt = now;
       double stall = random.nextInt(15) == 0 ? 20 * random.nextExponential() : 0;
+      stall += now / SECOND == 30 ? 30 : 0;
       now += (long) ((11 + stall) * MILLISECOND);
       for (; next < events.size() && events.get(next).at <= proposedAt; next++) {
         Event event = events.get(next);

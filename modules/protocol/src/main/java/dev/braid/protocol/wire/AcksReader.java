@@ -60,7 +60,7 @@ public final class AcksReader {
     return tookMillis;
   }
 
-  /** The time that the producer is to leave for each send of a split key to this log; or 0. */
+  /** The time that the producer is to leave for each send of a paced key to this log; or 0. */
   public long gapMicros() {
     return gapMicros;
   }

@@ -173,6 +173,10 @@ final class Loads {
     loads.put(
         "sale-of-twice-the-cluster",
         _ -> Load.of(threeBrokers, 3_000, 12, Sale.of(1, 3, 75_000, 2)));
+    Cluster smallProducers = Cluster.of(3, 12, 12, 10_000).withProducers(500);
+    loads.put(
+        "sale-that-needs-batches",
+        _ -> Load.of(smallProducers.limitedTo(0, 22_000), 3_000, 7, Sale.of(1, 3, 50_000, 3)));
 
     Load even = Load.of(fastWorkers, 4_000, 10).skewed(0);
     loads.put(

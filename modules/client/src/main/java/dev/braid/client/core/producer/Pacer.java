@@ -6,6 +6,7 @@ import dev.braid.protocol.port.Host;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,22 +44,33 @@ final class Pacer {
     this.pump = pump;
   }
 
-  /** Every answer gives the log's present gap, which is 0 if it asks for none. */
+  /**
+   * An answer gives the log's present gap, which is 0 if it asks for none. But an answer to a split
+   * key speaks only of that key, since the log paces only those that make its load.
+   */
   void onAnswer(Outbox answered, long gapMicros) {
-    int log = answered.log();
+    if (gapMicros == 0 && (paces.isEmpty() || !paces.containsKey(answered.log()))) {
+      return;
+    }
+    Pace pace = paces.computeIfAbsent(answered.log(), unused -> new Pace());
     if (gapMicros > 0) {
-      paces.computeIfAbsent(log, unused -> new Pace()).setGap(gapMicros);
-      if (answered.hasOnlySplitKeys()) {
-        keys.add(Position.keyStart(answered.first().position));
+      pace.setGap(gapMicros);
+      if (answered.hasOnlySplitKeys() && pace.keys.add(keyOf(answered))) {
+        keys.add(keyOf(answered));
       }
-    } else if (!paces.isEmpty() && paces.containsKey(log)) {
-      Pace lifted = paces.remove(log);
-      lifted.held.forEach(outbox -> outbox.window.restart());
-      lifted.run();
+    } else if (!answered.hasOnlySplitKeys()
+        || (pace.keys.remove(keyOf(answered)) && pace.keys.isEmpty())) {
+      paces.remove(answered.log());
+      pace.held.forEach(outbox -> outbox.window.restart());
+      pace.run();
       if (paces.isEmpty()) {
         keys.clear();
       }
     }
+  }
+
+  private static long keyOf(Outbox outbox) {
+    return Position.keyStart(outbox.first().position);
   }
 
   boolean pacesKeyOf(Send send) {
@@ -67,11 +79,15 @@ final class Pacer {
 
   /** Null unless its sends are paced. Another key's sends never wait behind a split one's. */
   Pace of(Outbox outbox) {
-    return paces.isEmpty() || !outbox.hasOnlySplitKeys() ? null : paces.get(outbox.log());
+    Pace pace = paces.isEmpty() || !outbox.hasOnlySplitKeys() ? null : paces.get(outbox.log());
+    return pace != null && outbox.first() != null && pace.keys.contains(keyOf(outbox))
+        ? pace
+        : null;
   }
 
   /** One log's. */
   final class Pace implements Runnable {
+    private final Set<Long> keys = new HashSet<>();
     private List<Outbox> held = new ArrayList<>();
     private long gapNanos;
     private long nextAt;
