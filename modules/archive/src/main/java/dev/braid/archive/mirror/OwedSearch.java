@@ -7,6 +7,7 @@ import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.wire.Problem;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
@@ -27,11 +28,16 @@ record OwedSearch(Admin source, Admin standby) {
     }
     // It is usually in its place already, which the first message at each site shows.
     LongPredicate isFirstOwed = owedOf(doubt, false);
-    long next = firstIn(standby, within, _ -> true);
-    Span first = new Span(within.lane(), within.range(), next, Math.min(next + 1, within.to()));
-    return firstIn(standby, first, isFirstOwed) == next
-        ? next
-        : firstIn(standby, within, owedOf(doubt, true));
+    AtomicBoolean inPlace = new AtomicBoolean();
+    long next =
+        firstIn(
+            standby,
+            within,
+            digest -> {
+              inPlace.set(isFirstOwed.test(digest));
+              return true;
+            });
+    return inPlace.get() ? next : firstIn(standby, within, owedOf(doubt, true));
   }
 
   /** Knows all the owed messages, or only the first of each span. */

@@ -89,6 +89,16 @@ public final class Switchover {
   }
 
   private void rehearse() {
+    for (GroupInfo group : source.groups()) {
+      if (!group.isOvertaken()
+          && standby.group(group.name()).filter(GroupInfo::isOvertaken).isPresent()) {
+        throw new IllegalStateException(
+            "group "
+                + group.name()
+                + " has been over its limit at the standby, which has dropped messages that it may"
+                + " be owed: replace the standby");
+      }
+    }
     follow();
     await(
         () -> {

@@ -37,6 +37,9 @@ final class Tracker {
   /** How many rounds in a row have had each. */
   private Map<Placement.Doubt, Integer> doubts = Map.of();
 
+  /** So a switch does not repeat, with writes stopped, the searches that it made before. */
+  private final Map<Placement.Doubt, Long> found = new ConcurrentHashMap<>();
+
   private Map<Long, Long> retiredAt = Map.of();
 
   Tracker(Pairing pairing) {
@@ -116,7 +119,7 @@ final class Tracker {
                       for (Placement.Doubt doubt : placement.doubts()) {
                         seen.put(doubt, before.getOrDefault(doubt, 0) + 1);
                         if (exactly || seen.get(doubt) == STILL_ROUNDS) {
-                          placement.settle(doubt, search.firstOwed(doubt));
+                          placement.settle(doubt, firstOwed(doubt));
                         }
                       }
                       return placement.write();
@@ -124,7 +127,15 @@ final class Tracker {
             .flatMap(Optional::stream)
             .toList();
     doubts = seen;
+    found.keySet().retainAll(seen.keySet());
     return writes;
+  }
+
+  private long firstOwed(Placement.Doubt doubt) {
+    if (!found.containsKey(doubt)) {
+      found.put(doubt, search.firstOwed(doubt));
+    }
+    return found.get(doubt);
   }
 
   private void commit(List<StandbyWrite> writes) {
