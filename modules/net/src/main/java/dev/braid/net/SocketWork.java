@@ -13,6 +13,9 @@ final class SocketWork {
   /** A turn reads clients' sockets for so long. Then peers, timers and the disk go on. */
   private static final long CLIENTS_NANOS = Clock.MILLISECOND / 2;
 
+  /** So much for one peer is a full log's entry, which does not wait for the turn's end. */
+  private static final long LARGE_WRITE_BYTES = 512 << 10;
+
   final SocketStream.Buffers buffers = new SocketStream.Buffers();
 
   /** A connection is in each at most once. */
@@ -35,9 +38,21 @@ final class SocketWork {
       toRead.remove().read();
     }
     if (clients != null) {
+      if (loop.isLoaded() && hasLargeWrite()) {
+        clients.ioThreads().writeToPeers(toWrite, loop);
+      }
       clients.reads().serveFor(CLIENTS_NANOS);
       clients.slowClients().trim();
     }
+  }
+
+  private boolean hasLargeWrite() {
+    for (NettyConnection peer : toWrite) {
+      if (peer.queuedBytes() >= LARGE_WRITE_BYTES) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void write() {

@@ -147,7 +147,11 @@ public final class DeliveryManager {
     if (!changed.isEmpty()) {
       advance();
     }
-    send();
+    if (context.proposals().hasFullEntry()) {
+      context.schedule(0, this::send); // Pages are made while the next entry is on its way.
+    } else {
+      send();
+    }
   }
 
   private void send() {
