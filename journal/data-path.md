@@ -53,7 +53,7 @@ CPU is in seconds per million messages. A figure from three runs is their median
 | … with a delivery p99 under, ms | 15 | | 14 | 12 | met in two runs of three |
 | `bulk`: millions a second with a p99 under 50 ms | 2 | 4 | under 0.5 | 0.75, and not 1 | **missed** |
 | CPU that TLS adds to the sale, in one run | 8 | 6 | 15 | 15 to its seed's; 18 to the median | **missed** |
-| [`mega-sale`](trials/data-path/mega-sale.yaml) | safe | timely | not run | safe, and late | met; the reach was missed |
+| [`mega-sale`](../workloads/mega-sale.yaml) | safe | timely | not run | safe, and late | met; the reach was missed |
 
 ### Every run
 
