@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * The workers of one group that report to this node. In a large cluster they are a random sample of
@@ -24,6 +25,10 @@ public final class GroupMembers {
 
   private final Clock clock;
   private final Map<Long, Member> members = new TreeMap<>();
+
+  /** The same, for the lookups that each slice makes at each commit. */
+  private final Long2ObjectHashMap<Member> byId = new Long2ObjectHashMap<>();
+
   private final RecentMinimum lastingCost = new RecentMinimum();
   private List<Member> live = List.of();
   private long costNanos;
@@ -41,6 +46,7 @@ public final class GroupMembers {
     Member member = members.get(status.worker());
     double before = member == null ? 0 : availableWeightOf(member, now);
     member = members.computeIfAbsent(status.worker(), id -> new Member());
+    byId.put(status.worker(), member);
     member.hear(client, status, nodes, now);
     refreshAt = before == availableWeightOf(member, now) ? refreshAt : 0;
     refresh(); // Even where no log is led, so that a new leader knows what has lasted.
@@ -64,7 +70,7 @@ public final class GroupMembers {
 
   /** Null if it has not been heard from lately. */
   public Member member(long worker) {
-    return members.get(worker);
+    return byId.get(worker);
   }
 
   Collection<Member> members() {
@@ -185,6 +191,10 @@ public final class GroupMembers {
     if (now >= refreshAt) {
       refreshAt = now + REFRESH_NANOS;
       members.values().removeIf(member -> now - member.heardAt() > 2 * Limits.LEASE_NANOS);
+      if (byId.size() > members.size()) {
+        byId.clear();
+        byId.putAll(members);
+      }
       anySucceeds =
           members.values().stream().anyMatch(it -> it.isAvailable(now) && isSucceeding(it));
       live = members.values().stream().filter(member -> isUsable(member, now)).toList();
