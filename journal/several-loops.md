@@ -76,7 +76,7 @@ The load begins at its full rate on cold JVMs, and a producer's buffer holds 1.5
 With `PerMethodTrapLimit=0`, a lambda that captures anything is allocated through JNI, and takes 65 ns in place of 6. That was 5% of a full loop, before the changes above.
 Side by side on the crowded host, the default limits gave 3.3 µs against 3.6. They stay at 0, [for the sake of a sale's first second](loop-sockets.md#the-compilers-limits-stay).
 
-A young generation of 192 MB made 75 pauses in a sale in place of 238, of the same length. It was not adopted: it takes a fifth of a local node's heap from the budgets, which was not tested.
+A young generation of 192 MB made 75 pauses in a sale in place of 238, of the same length. It was [adopted later](sale-costs.md#pauses).
 
 ## Each interface
 

@@ -18,7 +18,7 @@ The simulator charges nothing for CPU, and there a quarter of this workload [kep
 
 ## Fix
 
-None, and no attempt at this bug was built or run. No defect has been traced: short of CPU, this is [sealed-backlog](sealed-backlog.md), and a cheaper message would be speed work.
+[Nine ways to make a message cheaper](../sale-costs.md) were tried. Handlers are no longer woken in a call, and a slice finds its worker sooner. That saves a few percent, which is not enough: short of CPU, this is [sealed-backlog](sealed-backlog.md).
 
 ## Cost
 

@@ -25,6 +25,8 @@ class JvmFlagsIT {
   @CsvSource({
     "-XX:+UseZGC, UseZGC, true",
     "-Xmx384m, MaxHeapSize, 402653184",
+    "-Xmx384m, MaxNewSize, 67108864",
+    "-XX:MaxRAM=1g, MaxNewSize, 201326592",
     "-Xms5g, InitialHeapSize, 5368709120",
     "-XX:MaxRAM=16g -XX:MaxRAMPercentage=50, MaxHeapSize, 8589934592",
     "-XX:MaxDirectMemorySize=1g, MaxDirectMemorySize, 1073741824",
