@@ -107,3 +107,15 @@ Deleting it now would lose at least these:
 - **Names shared with `bench`, `audit` and `sim`** (`History`, `Checker`, `Nemesis`). Each is a program of its own, and the audit
   shares no code on purpose.
 - **Repeated lines.** What a search still finds is MicroRaft's builders, which have no common type, lists of fields, and the set-up of tests.
+
+## The slow classes outside CI
+
+All 98, which leaves out Pulsar's, ran once on 46dc4f5d with the handshakes off the loop. Each had four cores of a machine whose load was 50 to 85. They took 50 minutes, six at a time, and 95 passed.
+
+| class | result | cause |
+| --- | --- | --- |
+| `RepairsFillTheDiskIT` | failed | [The test took the reserve for a leak](test-changes.md#the-reserve-is-no-longer-counted-as-a-leak). Its replacement passes |
+| `PromisesIT` | failed | In `mtu`, 7 writes of 61,980 waited 5.0 to 5.2 s, while the machine stalled |
+| `LostNewsIT` | one case gave up | Its set-up had put no message in an intact log |
+
+`DearRequestsIT`, `IdleGroupIT` and `CheckpointGrowthIT` passed, so their earlier failures still have no cause.

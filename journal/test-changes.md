@@ -1202,3 +1202,8 @@ The other keeps the traffic. It requires that every lane be quiet after 10 s, an
 
 `SmallProducersTest` requires that 20,000 producers are never paced, and as a control that 500 are. Its stalls are brief, and [no longer pace anyone](standing-queues.md), so the control failed.
 Both cases now also have one second in which every entry takes 30 ms more. The assertions are the same. Nobody else has read this change yet.
+
+## The reserve is no longer counted as a leak
+
+`RepairsFillTheDiskIT` required that a node's disk have under 8 MiB in use once every topic was deleted. A node now holds its reserve of 32 MiB as a file with no name, and takes it again when there is room, so two cases failed with 32.1 MiB in use.
+The test now holds named files to the 8 MiB, and requires that the rest be either nothing or the reserve, to the nearest MiB.

@@ -85,10 +85,15 @@ class RepairsFillTheDiskIT {
     braid.admin().deleteTopic("orders");
 
     Wait.until(
-        () ->
-            assertThat(usedBytes(small))
-                .as("bytes in use, with %d and then %d free", freeAfterOne, freeBytes(small))
-                .isLessThan(8 * MIB));
+        () -> {
+          long named = namedBytes(small.data().toFile());
+          assertThat(named)
+              .as("bytes in files, with %d and then %d free", freeAfterOne, freeBytes(small))
+              .isLessThan(8 * MIB);
+          assertThat(Math.round((double) (usedBytes(small) - named) / MIB))
+              .as("MiB in files with no name, of which the reserve is the only one")
+              .isIn(0L, RESERVE / MIB);
+        });
   }
 
   /** Three tenths of it is clicks. */
@@ -116,6 +121,13 @@ class RepairsFillTheDiskIT {
   private static long usedBytes(LocalNode node) {
     File data = node.data().toFile();
     return data.getTotalSpace() - data.getUsableSpace();
+  }
+
+  private static long namedBytes(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Stream.of(children).mapToLong(RepairsFillTheDiskIT::namedBytes).sum();
   }
 
   private static void moveToTmpfs(Path data, long bytes) throws Exception {
