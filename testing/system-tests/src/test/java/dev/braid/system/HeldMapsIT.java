@@ -47,7 +47,7 @@ class HeldMapsIT {
     run(8_000, "clicks");
   }
 
-  /** With as many lanes as the brief has. */
+  /** With as many lanes as a full-size cluster has. */
   @Test
   void burstsOfSmallerMapsHarmNobody() throws IOException {
     run(2_000, "clicks");

@@ -12,7 +12,7 @@ class DeduplicationSharesTest {
   private static final long ROOM = HeapBudget.DEFAULT.deduplicationBytes(3);
   private static final long STEP = 4 << 10;
 
-  /** Of 20,000 producers that each write to seven lanes of the log, as at the brief's size. */
+  /** Of 20,000 producers that each write to seven lanes of the log, as at full size. */
   private static final long HONEST_BYTES = 20_000 * (64 + 7 * 20);
 
   @ParameterizedTest

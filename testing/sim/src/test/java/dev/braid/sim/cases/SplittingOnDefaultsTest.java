@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Two cases of {@link SplittingTest} with no limit lowered, and so at the brief's own rates. */
+/** Two cases of {@link SplittingTest} with no limit lowered, and so at a full sale's rates. */
 @Tag("slow")
 class SplittingOnDefaultsTest {
   private static final long HANDLER_NANOS = 50_000;
