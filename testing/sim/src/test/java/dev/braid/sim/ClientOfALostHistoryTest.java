@@ -42,6 +42,18 @@ class ClientOfALostHistoryTest {
     cluster.await("it is saved", producer.send("merchant", "order")::isSaved);
   }
 
+  @Test
+  void soDoesOneThatStartedAsTheSplitWasAnswered() {
+    Rollback rollback = new Rollback(cluster);
+    cluster.admin().split(cluster.admin().laneOf("orders", "merchant", "order").id(), 2);
+    SimProducer producer = cluster.producer("orders");
+
+    rollback.goBack();
+    cluster.awaitWhole();
+
+    cluster.await("it is saved", producer.send("merchant", "order")::isSaved);
+  }
+
   @ParameterizedTest(name = "it is named: {0}; the lost IDs are given again: {1}")
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
   void everyKeyReachesAWorkerThatRanOn(boolean named, boolean reused) {
