@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Follows the procedures of docs/operations.md as they are written, on real nodes with credentials,
-# while a producer and a worker run. Each begins with the page's Install, less root and systemd.
+# Follows the procedures of docs/operations.md, recovery.md and upgrades.md as they are written, on real
+# nodes with credentials, while a producer and a worker run. It installs without root or systemd.
 #
-#   runbook.sh CHECKOUT [PROCEDURE]
+#   runbook.sh CHECKOUT [PROCEDURE [OLD_CHECKOUT]]
 #
 #   install      found a cluster, and restart it without --format; empty nodes then found nothing
 #   add          add a node
@@ -16,11 +16,17 @@
 #   credentials  add and revoke a token, and renew each node's certificate
 #   seek         replay a group, and skip to the end
 #   mistakes     start nodes wrongly: a bad setting, a folder that is taken, an ID that is taken
+#   forget       retire a founder for good: empty its folder, and take it out of the seeds
+#   upgrade      roll forward, take a node back, and raise the format. The old release is this one by default
+#   copy         start a node on an old copy by mistake, and then on its own disk
+#   mounts       start two nodes without their volumes, and then with them
+#   rollback     two disks of a log, and of the controller, go back; a fourth node has the later history
 #   all          each of these, on a cluster of its own (the default)
 #
 # Ends with 0 if every command said what the page says, and no acknowledged message was lost, stored
 # twice or reordered; 1 if not; and 2 if it could not tell. It uses 6 ports after PORT (26400).
-procedures=(install add retire restart backup restore disk lose vouch credentials seek mistakes)
+procedures=(install add retire restart backup restore disk lose vouch credentials seek mistakes
+  forget upgrade copy mounts rollback)
 if [[ ${2:-all} == all ]]; then
   for name in "${procedures[@]}"; do echo "$name:" && "$0" "${1:?give the checkout}" "$name" || exit; done
   exit 0
@@ -28,7 +34,7 @@ fi
 first_port=26400
 source "$(dirname "$0")/cluster.bash"
 source "$(dirname "$0")/load.bash"
-keys=$work/keys
+keys=$work/keys old=$(readlink -f "${3:-$1}")/braid
 export BRAID_CREDENTIALS=$keys/admin
 export JAVA_OPTS=${JAVA_OPTS:--Xmx600m -XX:TieredStopAtLevel=1} # Short lives repay no optimising.
 
@@ -223,6 +229,72 @@ do_mistakes() {
   configure 6 3 && boot 6 && logs '[12]' 'now has its ID' && sleep 5
   ! grep 'is ready' "$work/6.log" || broken "a second node 3 is ready"
   stop 6 && finish
+}
+
+restart() { says 0 . node can-stop "$1" --wait 10m && stop "$1" && boot "$1" && well --node "$1"; }
+
+do_forget() {
+  install_cluster 3
+  boot 4 && well --node 4
+  says 0 'Node 1 is drained' node drain 1 --wait 1h
+  stop 1 && rm -r "$work/1"
+  seeds=${seeds#*,}
+  for n in 2 3 4; do configure $n && restart $n; done
+  stop 2 && rm -r "$work/2" && boot 2 && well --node 2 # Two seeds are enough for an empty disk.
+  finish
+}
+
+do_upgrade() {
+  braid=$old install_cluster 3
+  for n in 1 2 3; do restart $n; done
+  braid=$old restart 2
+  restart 2
+  says 0 format cluster upgrade
+  finish
+}
+
+snapshot() { kill -STOP "${pid[$1]}" && sleep 0.1 && cp -a "$work/$1" "$work/$1.copy" && kill -CONT "${pid[$1]}"; }
+swap_in() { rm -rf "${work:?}/$1" && mv "$work/$1.$2" "$work/$1"; } # machine, which folder
+
+do_copy() {
+  install_cluster 3
+  snapshot 1 && split_a_lane && stop 1
+  mv "$work/1" "$work/1.own" && swap_in 1 copy && boot 1 && well --node 1
+  stop 1 && swap_in 1 own && boot 1 && well --node 1
+  finish
+}
+
+do_mounts() {
+  install_cluster 3
+  stop_all 1 2
+  for n in 1 2; do mv "$work/$n" "$work/$n.own" && mkdir "$work/$n" && boot $n; done
+  comes_to_say 1 'lost data too' cluster health
+  stop_all 1 2 && swap_in 1 own && boot_all 1 2 # One intact disk of the two is enough.
+  finish
+}
+
+do_rollback() {
+  install_cluster 4
+  stop 3 KILL && snapshot 1 && snapshot 2
+  says 0 'Node 3 is drained' node drain 3 --wait 1h
+  says 0 'Created refunds' topic create refunds --lanes 2
+  end_load
+  for n in 1 2 4; do stop $n KILL; done
+  swap_in 1 copy && swap_in 2 copy && boot_all 1 2 3
+  comes_to_say 1 '^[1-4] +[123] +1,2,3 ' cluster health
+  seq 1 63 | awk '{ print "{\"key\":\"k" $1 "\",\"value\":\"between\"}" }' | ask produce payments --json --deadline 5s >/dev/null
+  boot 4
+  comes_to_say 1 'set aside its folder.*The log has all its messages' cluster health
+  for _ in {1..60}; do
+    answers 0 . cluster health && break
+    grep -E 'has all its messages|may be deleted' "$work/said" |
+      sed -E "s|.*node (.) has set aside its folder ([^,]+),.*|$work/\1/\2|" | xargs -r rm -rf
+    sleep 1
+  done
+  well && says 0 refunds topic list
+  ask consume payments --group audit --json --idle 10s >"$work/audit"
+  (($(lacking audit) == 0)) || broken "a new group lacks $(lacking audit) acknowledged messages"
+  begin_load && end_load # Order is not promised across a rollback, so there is no judge.
 }
 
 [[ " ${procedures[*]} " == *" $case "* ]] || give_up "the procedures are: ${procedures[*]}"

@@ -8,9 +8,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Each procedure of docs/operations.md, as it is written, on real nodes and under a recorded load.
- */
+/** Each runbook of the manual, as it is written, on real nodes and under a recorded load. */
 @Tag("slow")
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
 class RunbookIT {
@@ -28,7 +26,12 @@ class RunbookIT {
         "vouch",
         "credentials",
         "seek",
-        "mistakes"
+        "mistakes",
+        "forget",
+        "upgrade",
+        "copy",
+        "mounts",
+        "rollback"
       })
   void aProcedureDoesWhatThePageSays(String which, @TempDir Path folder) throws Exception {
     Script.passes("runbook", which, folder);
