@@ -1207,3 +1207,18 @@ Both cases now also have one second in which every entry takes 30 ms more. The a
 
 `RepairsFillTheDiskIT` required that a node's disk have under 8 MiB in use once every topic was deleted. A node now holds its reserve of 32 MiB as a file with no name, and takes it again when there is room, so two cases failed with 32.1 MiB in use.
 The test now holds named files to the 8 MiB, and requires that the rest be either nothing or the reserve, to the nearest MiB.
+## A second reading, from 46dc4f5d
+
+A model that wrote none of these changes read every altered or removed line of the fault tests, the simulator and the check. No seed, and no rule of a checker, was changed.
+
+| change | verdict |
+| --- | --- |
+| `aProducerThatRanOnLeavesALaneThatWasLost` gained a wait of 1 s after the split (a88067ab), with no entry | Stricter. The wait comes before the fault, and makes sure that the producer knows the lanes that will be lost. The first form is back beside it, and both passed seeds 1 to 3 |
+| `aSendThatWasInDoubtIsStoredOnce` moved | The same steps and assertions |
+| `oldDisksFindTheControllerThatHasLeftThem` became `theyAcknowledgeNothing` | **Another promise.** It is stricter on safety, since the old nodes may acknowledge nothing. It no longer asks that they rejoin, or that a new group gets everything before and after a power cut. `oneThatWasOnlyDownRejoins…` asks both, but of emptied nodes |
+| `aNodeThatKeepsStallingIsNotTakenForASlowNetwork` | **Reversed on purpose** for its old load, where it now demands quiet lanes, which it did not. The old assertion is kept on a lighter load, and on the old one when the peers stall |
+| `SmallProducersTest` | As strict for 20,000 producers, whose load is harder. **The control was given that load after it failed,** since brief stalls are no longer meant to pace anyone |
+| `KafkaQuotaIT.soIsOneThatTakesLonger…` | Stricter: it lost its mark, with the same limits |
+| `PacedKeyTest`, `PacedOnABusyHostTest`, `BatchTest`, `HeldUpHeatTest`, `SheddingTest`, `ArchiveIT` | The same assertions, with new arguments or fixtures |
+| The timetables `archives` and `kafka`; `sim crowd` | The same faults, waits and rates, moved into functions or options |
+| The check's judge | Four more promises, all of the second site |
