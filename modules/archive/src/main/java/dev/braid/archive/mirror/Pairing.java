@@ -36,6 +36,7 @@ record Pairing(SiteTopic source, SiteTopic standby, GroupInfo copiers) {
       if (standby.isEmpty() || standby.get().name().equals(unbound)) {
         TopicInfo topic = mirrorable(source, name);
         if (standby.isEmpty()) {
+          Expired.requireNoneOwed(new SiteTopic(from, source, topic)); // Before anything is made.
           to.createTopic(unbound, topic.startingLanes(), topic.settings());
         }
         ClusterView view = to.cluster();
@@ -68,8 +69,9 @@ record Pairing(SiteTopic source, SiteTopic standby, GroupInfo copiers) {
     String name = standby.topic().ownName();
     from.ensureGroup(name, groupOf(standby), GroupSettings.DEFAULT.withStrict(false));
     ClusterView view = from.cluster();
-    GroupInfo group =
-        new SiteTopic(from, view, mirrorable(view, name)).group(groupOf(standby)).orElseThrow();
+    SiteTopic source = new SiteTopic(from, view, mirrorable(view, name));
+    Expired.requireNoneOwed(source);
+    GroupInfo group = source.group(groupOf(standby)).orElseThrow();
     new StandbyWriter(standby)
         .copy(
             new LiveLanes(from, name, Query.ALL)

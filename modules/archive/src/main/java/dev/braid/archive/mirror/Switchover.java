@@ -60,7 +60,7 @@ public final class Switchover {
 
   private Duration run(Pairing pairing) {
     if (source.topic().role() == TopicRole.PRIMARY) {
-      explained("Nothing was changed", this::rehearse);
+      explained("Nothing was changed", () -> rehearse(pairing.copiers()));
     }
     began = System.nanoTime();
     explained(
@@ -88,7 +88,7 @@ public final class Switchover {
     }
   }
 
-  private void rehearse() {
+  private void rehearse(GroupInfo copiers) {
     for (GroupInfo group : source.groups()) {
       if (!group.isOvertaken()
           && standby.group(group.name()).filter(GroupInfo::isOvertaken).isPresent()) {
@@ -100,6 +100,15 @@ public final class Switchover {
       }
     }
     follow();
+    await(
+        () ->
+            Expired.owedAt(source.refreshed(), standby, copiers)
+                .map(
+                    it ->
+                        "group "
+                            + it.name()
+                            + " is owed messages that may have expired at the standby: let it catch"
+                            + " up, or seek it"));
     await(
         () -> {
           long start = System.nanoTime();
