@@ -122,4 +122,7 @@ Twelve Java and sixteen Python producers sent 30,000 records through four freeze
 | `kafka_python` | with [early answers](bugs/kafka-batch-over-quota.md), and [gaps that keep their sequences](bugs/renumbered-behind-a-timeout.md) | **It failed:** [sends waited up to 10.7 s](bugs/frozen-kafka-gateway.md), on three cores. All 86,538 messages were stored once, and in order |
 | `kafka_sale` | the same | It passed, with 36,730 messages |
 
-After those two changes the matrix passed for Java 3.6.2, 3.9.1, 4.0.0 and 4.4.0, librdkafka 2.0.2, 2.3.0, 2.11.1 and 2.14.1, and Debian's Python client. The other 25 versions were not run again.
+After those two changes the matrix passed for Java 3.6.2, 3.9.1, 4.0.0 and 4.4.0, librdkafka 2.0.2, 2.3.0, 2.11.1 and 2.14.1, and Debian's Python client. A second tester then ran the other 25 versions, and all passed.
+
+That tester also had ten idempotent producers, Java's and Python's, each send 600 records at a quota, to a cluster of three nodes. Eight wrote to three topics at once. Some met a killed gateway, rejected batches, or a delivery timeout of 7 s.
+Nothing acknowledged was lost, and no first copy was out of order. Only the Python producer with that timeout stored second copies: four.

@@ -40,11 +40,7 @@ With three batches in flight, Java 4.4.0 and Debian's Python client each stored 
 
 ## What is left
 
-By reading, these still start again at each retry:
-
-- A batch of over a minute's worth of the quota, since the port's own deadline closes the connection.
-- A batch that takes over 6 MiB unpacked, since its connection reads nothing more until it is stored.
-- A batch with a rejected one behind it, from a client that resends both at once, as librdkafka does. Java's passes.
+[The largest batches](huge-kafka-batch-at-a-quota.md) still start again at each retry. The fix also had [a bug of its own](equal-kafka-batch-joined.md).
 
 ## Test
 

@@ -23,21 +23,39 @@ final class EarlyAnswers {
     }
   }
 
-  private final Map<Key, Consumer<TopicWriter.Listener>> owed = new HashMap<>();
+  /** The number is that of the batch's first record. */
+  private record Owed(long number, Consumer<TopicWriter.Listener> join) {}
+
+  private final Map<Key, Owed> owed = new HashMap<>();
   private boolean hasRejected;
 
   /** False if the batch may not be answered early. Its client then times out, and reconnects. */
-  boolean expectRetry(Key batch, Consumer<TopicWriter.Listener> join) {
-    return !hasRejected && owed.size() < MAX_OWED_RETRIES && owed.putIfAbsent(batch, join) == null;
+  boolean expectRetry(Key batch, long number, Consumer<TopicWriter.Listener> join) {
+    return !hasRejected
+        && owed.size() < MAX_OWED_RETRIES
+        && owed.putIfAbsent(batch, new Owed(number, join)) == null;
   }
 
   /** Whether it is such a retry. Each early answer excuses one, so equal batches are all stored. */
   boolean joins(Key batch, TopicWriter.Listener listener) {
-    Consumer<TopicWriter.Listener> join = owed.isEmpty() ? null : owed.remove(batch);
-    if (join != null) {
-      join.accept(listener);
+    Owed first = owed.isEmpty() ? null : owed.remove(batch);
+    if (first != null) {
+      first.join.accept(listener);
     }
-    return join != null;
+    return first != null;
+  }
+
+  /**
+   * Without idempotence, a new batch may look like the retry of an earlier one that the client has
+   * given up. From now on it must be stored, to follow this one.
+   */
+  void onAcknowledged(String topic, long number) {
+    owed.entrySet()
+        .removeIf(
+            it ->
+                it.getKey().producer == null
+                    && it.getKey().topic.equals(topic)
+                    && it.getValue().number < number);
   }
 
   /** Notes a rejection, and says whether the client may be told of it. */

@@ -2,11 +2,15 @@ package dev.braid.gateway.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.Limits;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -79,9 +83,58 @@ class KafkaQuotaIT {
     assertThat(CLUSTER.storedValues(topic)).isEqualTo(VALUES);
   }
 
-  /** Returns its token. */
+  /** The first batch is given up. The last has the same bytes, since its records bring a time. */
+  @Test
+  void anEqualBatchBehindAnAcknowledgedOneIsNoRetry() throws Exception {
+    Map<String, Object> settings = CLUSTER.javaSettings(limit("equal"));
+    settings.putAll(
+        Map.of("batch.size", 250_000, "linger.ms", 60_000, "request.timeout.ms", 6_000));
+    settings.putAll(Map.of("enable.idempotence", false, "retries", 0));
+    String topic = CLUSTER.newTopic(1);
+    var between = new ProducerRecord<>(topic, "merchant", "between");
+    List<String> values = VALUES.subList(0, 160);
+    try (var producer = KafkaCluster.producer(settings)) {
+      assertThat(sendAsOne(producer, topic, values)).failsWithin(KafkaCluster.LIMIT);
+      KafkaCluster.await("its write", () -> CLUSTER.storedValues(topic).equals(values));
+      var _ = producer.send(between);
+      producer.flush();
+      var _ = sendAsOne(producer, topic, values);
+      KafkaCluster.await("a new write", () -> CLUSTER.stored(topic).size() > values.size() + 1);
+    }
+  }
+
+  private static Future<?> sendAsOne(
+      KafkaProducer<String, String> producer, String topic, List<String> values) {
+    var answers =
+        values.stream()
+            .map(it -> producer.send(new ProducerRecord<>(topic, 0, 1L, "merchant", it)))
+            .toList();
+    producer.flush();
+    return answers.getLast();
+  }
+
+  @KnownBug(value = "huge-kafka-batch-at-a-quota", cases = "34000")
+  @ParameterizedTest
+  @CsvSource({"24000", "34000"})
+  void soIsOneOfMegabytes(int recordBytes) {
+    var settings = CLUSTER.javaSettings(limit("huge-" + recordBytes, recordBytes / 50));
+    settings.putAll(
+        Map.of("batch.size", 8 << 20, "linger.ms", 20_000, "request.timeout.ms", 3_000));
+    settings.putAll(Map.of("compression.type", "gzip", "delivery.timeout.ms", 60_000));
+    String topic = CLUSTER.newTopic(1);
+    try (var producer = KafkaCluster.producer(settings)) {
+      var _ = sendAsOne(producer, topic, Collections.nCopies(200, "x".repeat(recordBytes)));
+    }
+    assertThat(CLUSTER.stored(topic).size()).isEqualTo(200);
+  }
+
   private static String limit(String principal) {
-    CLUSTER.authority().addRule("quota " + principal + " bytes-per-second 20KiB");
+    return limit(principal, 20);
+  }
+
+  /** Returns its token. */
+  private static String limit(String principal, int kibibytes) {
+    CLUSTER.authority().addRule("quota " + principal + " bytes-per-second " + kibibytes + "KiB");
     CLUSTER.authority().addRule("allow " + principal + " produce open*");
     String token = CLUSTER.token(principal);
     KafkaCluster.await(
