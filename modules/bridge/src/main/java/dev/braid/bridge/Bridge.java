@@ -10,6 +10,7 @@ import dev.braid.protocol.model.GroupSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.AdminClient;
 import org.apache.kafka.clients.producer.KafkaProducer;
 
 /**
@@ -41,9 +42,11 @@ public final class Bridge implements AutoCloseable {
   private final Destination destination;
   private final KafkaProducer<byte[], byte[]> producer;
   private final Worker worker;
+  private final org.apache.kafka.clients.admin.Admin kafka;
+  private final CompletableFuture<Void> replaced = new CompletableFuture<>();
 
-  private Bridge(Braid braid, Options options, Destination destination) {
-    this.destination = destination;
+  private Bridge(Braid braid, Options options, KafkaTopic topic) {
+    this.destination = Destination.of(topic, groupsOf(braid, options.topic()));
     this.producer = new KafkaProducer<>(options.kafka().values());
     WorkerOptions working =
         WorkerOptions.DEFAULT
@@ -52,12 +55,14 @@ public final class Bridge implements AutoCloseable {
             .withConcurrency(MAX_IN_FLIGHT)
             .withHandlerTimeout(options.kafka().longestSend().plus(TIMEOUT_MARGIN));
     this.worker = braid.asyncWorker(options.topic(), destination.group(), working, this::copy);
+    this.kafka = AdminClient.create(options.kafka().values());
+    topic.watch(kafka, replaced);
   }
 
   /** Throws {@link IllegalStateException} if Kafka's topic is out of reach, or unfit. */
   public static Bridge start(Braid braid, Options options) throws InterruptedException {
     KafkaTopic topic = KafkaTopic.find(options.kafka(), options.kafkaTopic(), options.timeout());
-    return new Bridge(braid, options, Destination.of(topic, groupsOf(braid, options.topic())));
+    return new Bridge(braid, options, topic);
   }
 
   private static List<String> groupsOf(Braid braid, String topic) {
@@ -96,10 +101,21 @@ public final class Bridge implements AutoCloseable {
     return worker;
   }
 
+  /** As its worker's. It also fails once Kafka's topic has been deleted and made again. */
+  public CompletableFuture<?> stopped() {
+    return CompletableFuture.anyOf(worker.stopped(), replaced);
+  }
+
   /** Waits for the sends under way, and commits them. */
   @Override
   public void close() {
-    worker.close();
+    replaced.complete(null);
+    kafka.close(Duration.ZERO);
+    if (replaced.isCompletedExceptionally()) {
+      worker.abort();
+    } else {
+      worker.close();
+    }
     producer.close(Duration.ZERO);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.utils.Utils;
@@ -20,10 +21,18 @@ record Destination(String topic, int partitions, String group) {
   /** Of the topic's name, in the group's. */
   private static final int NAME_CHARACTERS = 100;
 
-  /** Continues one of these groups, if any copies to that topic. */
+  /**
+   * Continues one of these groups, if any copies to that topic. They must have been listed after
+   * the topic was described.
+   *
+   * @throws IllegalStateException if the bridges of a deleted topic may have written to this one
+   */
   static Destination of(KafkaTopic topic, List<String> groups) {
     String name = topic.name().substring(0, Math.min(NAME_CHARACTERS, topic.name().length()));
     String prefix = "bridge." + name + "." + topic.id() + ".";
+    if (topic.hasBeenWritten() && groups.stream().noneMatch(it -> it.startsWith(prefix))) {
+      requireNoNamesake(name, groups);
+    }
     int partitions =
         groups.stream()
             .filter(group -> group.startsWith(prefix))
@@ -33,6 +42,18 @@ record Destination(String topic, int partitions, String group) {
             .min()
             .orElse(topic.partitions());
     return new Destination(topic.name(), partitions, prefix + partitions);
+  }
+
+  private static void requireNoNamesake(String topic, List<String> groups) {
+    for (String group : groups) {
+      if (group.matches(Pattern.quote("bridge." + topic) + "\\.[^.]+\\.[0-9]+")) {
+        throw new IllegalStateException(
+            ("Kafka's topic %s has records that group %s may have copied, and older ones would"
+                 + " follow them. Make that topic again, or delete that group if it wrote none of"
+                 + " them")
+                .formatted(topic, group));
+      }
+    }
   }
 
   ProducerRecord<byte[], byte[]> recordOf(Delivery delivery) {

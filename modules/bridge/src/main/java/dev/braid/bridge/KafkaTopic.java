@@ -1,13 +1,18 @@
 package dev.braid.bridge;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -17,7 +22,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  *
  * @param id Kafka's, which differs between clusters, and after the topic is made again
  */
-record KafkaTopic(String name, String id, int partitions) {
+record KafkaTopic(String name, String id, int partitions, boolean hasBeenWritten) {
   /** Throws {@link IllegalStateException} if it cannot be found, or would not keep every record. */
   static KafkaTopic find(KafkaSettings settings, String name, Duration timeout)
       throws InterruptedException {
@@ -52,7 +57,35 @@ record KafkaTopic(String name, String id, int partitions) {
       throw new IllegalStateException(
           "Kafka's topic " + name + " is compacted, so it would keep one message of each sub-key");
     }
-    return new KafkaTopic(name, topic.topicId().toString(), topic.partitions().size());
+    Map<TopicPartition, OffsetSpec> latest = new HashMap<>();
+    topic
+        .partitions()
+        .forEach(it -> latest.put(new TopicPartition(name, it.partition()), OffsetSpec.latest()));
+    var ends = admin.listOffsets(latest).all().get(millis, TimeUnit.MILLISECONDS).values();
+    return new KafkaTopic(
+        name,
+        topic.topicId().toString(),
+        latest.size(),
+        ends.stream().anyMatch(it -> it.offset() > 0));
+  }
+
+  /** Asks Kafka each second until the future is done, and fails that if the name has a new ID. */
+  void watch(Admin admin, CompletableFuture<Void> stopped) {
+    var _ =
+        admin
+            .describeTopics(List.of(name))
+            .allTopicNames()
+            .whenComplete(
+                (found, _) -> {
+                  if (found != null && !found.get(name).topicId().toString().equals(id)) {
+                    stopped.completeExceptionally(
+                        new IllegalStateException(
+                            "Kafka's topic " + name + " has been made again"));
+                  } else if (!stopped.isDone()) {
+                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+                        .execute(() -> watch(admin, stopped));
+                  }
+                });
   }
 
   private static String reasons(Throwable failure) {

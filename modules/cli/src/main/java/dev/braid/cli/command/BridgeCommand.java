@@ -77,7 +77,7 @@ final class BridgeCommand implements Callable<Integer> {
                   Units.count(bridge.partitions(), "partition"),
                   options.kafkaTopic(),
                   bridge.group()));
-      CompletableFuture.anyOf(signal.received(), bridge.worker().stopped()).join();
+      CompletableFuture.anyOf(signal.received(), bridge.stopped()).join();
     }
     return 0;
   }

@@ -30,6 +30,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Order;
@@ -188,6 +189,29 @@ class BridgeIT {
     startBridge();
     assertFirstCopiesAreWhatIsStored();
     assertThat(copies).map(ConsumerRecord::partition).containsOnly(0, 1, 2);
+  }
+
+  @Tag("slow")
+  @Test
+  void aTopicThatIsMadeAgainGetsNoOlderMessageBehindANewerOne() throws Exception {
+    kafka.create(topic, PARTITIONS, Map.of());
+    Program old = startBridge();
+    kafka.delete(topic);
+    kafka.create(topic, PARTITIONS, Map.of());
+    assertThat(old.awaitOutput())
+        .contains("braid: Kafka's topic " + topic + " has been made again");
+
+    // As a send would that the old bridge still had under way.
+    try (var late = KafkaCluster.producer(Map.of("bootstrap.servers", kafka.address))) {
+      late.send(new ProducerRecord<>(topic, "merchant/order-0", "late")).get();
+    }
+    sendToEachOrder();
+    assertThat(launch().awaitOutput()).contains("older ones would follow them");
+
+    kafka.delete(topic);
+    createInKafka(Map.of());
+    startBridge();
+    assertFirstCopiesAreWhatIsStored();
   }
 
   @Test

@@ -83,6 +83,20 @@ final class StockBroker implements BeforeAllCallback, AfterAllCallback {
     awaitPartitions(topic, partitions);
   }
 
+  void delete(String topic) throws ExecutionException, InterruptedException {
+    admin.deleteTopics(List.of(topic)).all().get();
+    KafkaCluster.await(
+        "the end of " + topic,
+        () ->
+            !admin
+                .listTopics()
+                .names()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join()
+                .contains(topic));
+  }
+
   /** The controller answers a change before the broker knows of it. */
   void awaitPartitions(String topic, int count) {
     KafkaCluster.await(
