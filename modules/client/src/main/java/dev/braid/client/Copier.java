@@ -28,7 +28,12 @@ public final class Copier implements AutoCloseable {
   private static final long POLL_NANOS = 10 * Clock.MILLISECOND;
   private static final long WATCH_NANOS = Clock.SECOND;
   private static final int BATCH_BYTES = 8 << 20;
-  static final HandlerLimits LIMITS = new HandlerLimits(1, 1, 30 * Clock.SECOND, 32 << 20);
+
+  /** A slice gets only its share of this in each round trip, and a copier may be far away. */
+  private static final int BUFFER_BYTES =
+      (int) Math.max(32 << 20, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8));
+
+  static final HandlerLimits LIMITS = new HandlerLimits(1, 1, 30 * Clock.SECOND, BUFFER_BYTES);
 
   /**
    * How a copier behaves.

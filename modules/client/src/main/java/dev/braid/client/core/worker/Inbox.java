@@ -30,6 +30,7 @@ import java.util.stream.Collectors;
  */
 public final class Inbox {
   private static final int MAX_CREDIT_BYTES = 1 << 20;
+  private static final int MAX_COPIER_CREDIT_BYTES = 8 << 20;
 
   /** A chain of causes may be a loop. */
   private static final int MAX_CAUSES = 32;
@@ -285,7 +286,7 @@ public final class Inbox {
   /** Each slice has an equal share: half for its pages, and half for its unfinished messages. */
   private void shareBuffer() {
     int half = Math.max(1, admission.shareBytes() / 2);
-    creditBytes = Math.min(half, MAX_CREDIT_BYTES);
+    creditBytes = Math.min(half, copies ? MAX_COPIER_CREDIT_BYTES : MAX_CREDIT_BYTES);
     scheduler.limitSlicesTo(half);
   }
 
