@@ -46,3 +46,33 @@ Three mistakes were found by reasoning, before any run:
 - A standby with a short retention would trim a message before it had heard of a new group that was owed it. It now trims only below what a tracker has vouched for (`StandbyWrite.Followed`).
 - A seek was first a delete and a create, with no group holding retention between them.
 - Nodes' reports leave out a parked sub-key while it passes to a child. `InspectLanes` reads committed state instead, and twice for a group with dead letters.
+
+## Named producers
+
+A switch first left their numbers behind, as a restore does, so a replayed outbox stored its rows again. Once the standby has every message, the source's watermarks are true of it too, and the switch copies them to each of its logs.
+
+## Measurements
+
+`bench/archive/MirrorBench.java` runs two clusters, the load and the copiers on the same four cores. The topic has 40 lanes, values have 256 bytes, and nine in ten are one key's. A sale of 16 s ends in a switch, and the way back is at a tenth of its rate.
+A lane's limit is lowered so that both sites split. The 70 ms come from a proxy, `far.py`, so TCP's windows do not feel them. Each row is one run.
+
+| nodes at each site | sale, a second | copiers | most behind | no write was acknowledged for | lost, skipped or repeated |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 30,000 | 2 | 0.39 s | 1.6 s, and 1.6 s | 0 of 982,453 |
+| 3 | 15,000 | 3: one is frozen for 4 s, and one killed | 3.0 s in a takeover, and about 0.5 s otherwise | 2.5 s, and 2.8 s | 0 of 490,328 |
+
+The aims are 2 s behind, and a pause under 10 s. **A takeover misses the first,** since 2.2 s of it is a lease. The full sale's rate has not been tried.
+
+**Four runs at 60,000 and 80,000 a second failed,** while other work shared the cores. In the three whose output was kept, the switch found the mirror too far behind, and changed nothing.
+One cause was a wrong guess that only the congestion window limits a slice. Its credit does too: a fortieth of half the copier's 32 MB, in each round trip.
+
+| a backlog of 150,000 in one lane | copied in |
+| --- | --- |
+| no delay, 32 MB | 7 s |
+| 70 ms, 32 MB | 13 s |
+| 70 ms, 256 MB | 6 s |
+
+The last of the four had that change. It gave up 33 messages short in a quiet lane, and not 45,000 short in the hot one. The two rows above are from before it.
+Credit is still shared equally, so a topic of 2,000 lanes needs dozens of copiers. Giving it to the slices that use it is the first thing to improve.
+
+The check's `mirrors` ran once, on four cores where it asks for five. It held H9, H10, H11 and H14, through 495 lanes at the source and 200 seals at the standby. **It broke B14:** 356 sends waited over 5 s, and up to 5.5 s in the fault, while the machine stalled.
