@@ -1,7 +1,9 @@
 package dev.braid.broker.intake;
 
 import dev.braid.broker.lane.Batch;
+import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
+import dev.braid.protocol.model.Range;
 
 /**
  * Tells a lane that has yet to open from one that was lost with two disks, and which a producer
@@ -23,6 +25,12 @@ final class LostLanes {
   /** The log gets back any lane that the controller lists, and that forgets only in a restart. */
   boolean mayExist() {
     return context.metadata().lastChanges().hasRestartedSinceFounding();
+  }
+
+  /** Of the range that a named producer has for a lane's ID. No map of this history has more. */
+  boolean hadWiderRange(Lane lane, Range known) {
+    Range range = lane.info().range();
+    return mayExist() && (known.start() < range.start() || range.end() < known.end());
   }
 
   /**

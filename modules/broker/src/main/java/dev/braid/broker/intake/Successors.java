@@ -4,6 +4,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.model.Seal;
@@ -130,7 +131,7 @@ final class Successors {
               .find(next.lane())
               .flatMap(Lane::seal)
               .or(() -> context.metadata().lineage().sealOf(next.lane()));
-      if (seal.isEmpty() || steps > MAX_STEPS) {
+      if (seal.isEmpty() || steps > MAX_STEPS || !covers(seal.get(), next.range())) {
         found.add(next);
         continue;
       }
@@ -142,6 +143,12 @@ final class Successors {
       }
     }
     return found;
+  }
+
+  /** It does not if a rollback has given the ID of its parent to two lanes. */
+  private static boolean covers(Seal seal, Range range) {
+    return seal.children().getFirst().range().start() <= range.start()
+        && range.end() <= seal.children().getLast().range().end();
   }
 
   private Routes routesTo(List<Routes.ToLane> lanes) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Which lane a producer sends each position to.
@@ -79,6 +80,34 @@ final class LaneMap {
     lanes = next.lanes;
     size = next.size;
     return true;
+  }
+
+  /**
+   * Replaces the lane only where the successors cover it, and returns whether that changed
+   * anything. After a rollback one ID may stand here for a lost lane and for a new one, and a node
+   * answers for one at a time.
+   */
+  boolean replaceInPart(long sealed, List<Routes.ToLane> successors) {
+    List<Routes.ToLane> padded = new ArrayList<>();
+    long end = 0;
+    for (Routes.ToLane route : successors) {
+      pad(padded, sealed, end, route.range().start());
+      padded.add(route);
+      end = route.range().end();
+    }
+    pad(padded, sealed, end, Position.END);
+    long before = widthOf(sealed);
+    return replace(sealed, padded) && widthOf(sealed) < before;
+  }
+
+  private static void pad(List<Routes.ToLane> routes, long lane, long start, long end) {
+    if (start < end) {
+      routes.add(new Routes.ToLane(lane, 0, new Range(start, end)));
+    }
+  }
+
+  private long widthOf(long lane) {
+    return IntStream.range(0, size).mapToLong(i -> lanes[i] == lane ? endOf(i) - starts[i] : 0).sum();
   }
 
   /** False if the routes, in their order, leave a gap in these positions or overlap there. */

@@ -344,9 +344,10 @@ public final class ProducerCore implements Link.Listener {
   }
 
   private void onSealed(Outbox outbox, Refusal.Sealed sealed) {
+    List<Routes.ToLane> successors = sealed.successors().lanes();
     if (stopIfCloned(outbox, sealed.next(), sealed.digest())) {
       return;
-    } else if (!map.replace(outbox.lane, sealed.successors().lanes())) {
+    } else if (!map.replace(outbox.lane, successors) && !map.replaceInPart(outbox.lane, successors)) {
       transmitter.retryLater(
           outbox, "a node named successors that do not cover lane " + outbox.lane);
       return;
@@ -358,7 +359,7 @@ public final class ProducerCore implements Link.Listener {
     if (outbox.isInDoubtBefore(sealed.forgottenBeforeMillis()) && !outbox.forgetKept()) {
       outbox.fail("its lane was sealed, and no longer remembers it");
     }
-    if (sealed.successors().lanes().size() == 1) {
+    if (successors.size() == 1) {
       // A key's next sale begins with every producer being turned away from the last one's lanes.
       outbox.refreshIfPrompt(loop.nanos());
     }
