@@ -33,6 +33,8 @@ Only a leader dials, so one folder that a restore missed stops nothing. A node t
 Suppose that the later cluster is down, or cannot reach the old disks at their old addresses, and no seed of theirs names it. Every byte that they read and receive is then what it would be after a power cut at the moment of the snapshots.
 After a power cut they must serve with no operator, so they serve here too. They stop once they are found, and an export reads what they have saved.
 
+The same holds if the dial is only late, as in an election. So [the bug](bugs/two-clusters-after-a-rollback.md#what-is-left) stays open.
+
 A worker may be given old messages again in the 200 ms before the dial. Voters that left under an earlier release are not remembered.
 
 ## Wrong guesses

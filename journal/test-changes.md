@@ -1222,3 +1222,7 @@ A model that wrote none of these changes read every altered or removed line of t
 | `PacedKeyTest`, `PacedOnABusyHostTest`, `BatchTest`, `HeldUpHeatTest`, `SheddingTest`, `ArchiveIT` | The same assertions, with new arguments or fixtures |
 | The timetables `archives` and `kafka`; `sim crowd` | The same faults, waits and rates, moved into functions or options |
 | The check's judge | Four more promises, all of the second site |
+
+## `CopiedHistoryTest.soIsANamedProducersReplay`
+
+Its steps moved into `goBackWithRowsOf` and `replay`, which new tests share. Its load, timing and assertion are as they were.

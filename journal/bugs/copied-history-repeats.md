@@ -1,6 +1,6 @@
 # copied-history-repeats
 
-- Status: fixed
+- Status: open
 - Class: Wrong answers
 - Found by: the developer of [lost-lineage](../lost-lineage.md), by reading. A script has since shown it in the simulator
 
@@ -13,7 +13,7 @@ A handler that is idempotent by the ID is not harmed.
 
 `HistoryCopier` copies all that follows the offset at which two histories part. The log deduplicates by sequence numbers in a lane, and stored records do not carry those.
 
-## Fix
+## What has been fixed
 
 A message may be sent again before the copy or after it, so there are three rules.
 
@@ -25,10 +25,18 @@ A message may be sent again before the copy or after it, so there are three rule
 
 The search keeps at most 100,000 rows. With more, it looks for half as many records at a time.
 
-Two narrow races are left, and are limits of promise 4. In both, the copies have one ID.
+## What is left
+
+Three cases still store a message twice, with one ID. The bug was once marked as fixed, with the first two as limits of promise 4. A tester then showed all three in the simulator.
 
 - A named producer replays a record while the copy is under way. To take the watermarks first would close that. But the log would then drop a replay of what a damaged folder never delivers, and a loss is worse than a repeat.
 - The reopened log has told a producer that its lane was sealed without the send, and the producer then cannot reach the child until the search has ended. That send is no longer in doubt, so no log can tell it from a new one.
+- A lane had split or moved into a log on nodes that the controller then forgot. A named producer replays to the reopened parent, and the forgotten log later comes back whole. That is no race, and no copier has a part in it: both records were acknowledged before the histories met.
+  Under load it showed in 9 runs of 12, with 18 to 59 repeats among 200 earlier rows. The producer had been stopped by [its lost lanes](client-of-a-lost-history.md), and replayed all its rows.
+
+By reading, the search also misses a repeat that retention has already dropped.
+
+The first case needs a log to hold named producers while it copies, and a way to end that wait. The last needs groups to leave out repeats as they read.
 
 ## Cost
 
@@ -36,4 +44,4 @@ The copy begins a second later, reads those lanes once for each lane that it cop
 
 ## Test
 
-`CopiedHistoryTest`. No test has over 100,000 repeats.
+`CopiedHistoryTest`, with a marked test for each of the three cases that are left. No test has over 100,000 repeats.

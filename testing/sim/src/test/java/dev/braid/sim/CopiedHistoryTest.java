@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
@@ -85,6 +87,72 @@ class CopiedHistoryTest {
   @ValueSource(booleans = {false, true})
   void soIsANamedProducersReplay(boolean afterTheCopy) {
     SimOutbox outbox = cluster.outbox("orders", "payments");
+    List<Sent> rows = goBackWithRowsOf(outbox);
+    if (afterTheCopy) {
+      copyTheOtherHistory();
+    }
+    replay(outbox);
+    if (!afterTheCopy) {
+      copyTheOtherHistory();
+    }
+    world.runFor(SECOND);
+
+    assertThat(cluster.readAll()).containsOnlyOnceElementsOf(rows);
+  }
+
+  @Test
+  @KnownBug("copied-history-repeats")
+  void soIsAReplayDuringTheCopy() {
+    SimOutbox outbox = cluster.outbox("orders", "payments");
+    List<Sent> rows = goBackWithRowsOf(outbox);
+    startTheOtherHistory();
+    cluster.await("the copy has begun", () -> cluster.marks().containsKey("node.history_copied"));
+
+    replay(outbox);
+    world.runFor(15 * SECOND);
+
+    assertThat(cluster.readAll()).containsOnlyOnceElementsOf(rows);
+  }
+
+  /** No copy is at fault: the logs of the added nodes lose nothing, and come back whole. */
+  @Test
+  @KnownBug("copied-history-repeats")
+  void soIsAReplayOfWhatAForgottenLogHas() {
+    int forgotten = rollback.ledLogs().getLast();
+    cluster.admin().move(cluster.admin().openLanes("orders").getFirst().id(), forgotten);
+    SimOutbox outbox = cluster.outbox("orders", "payments");
+    List<Sent> rows = goBackWithRowsOf(outbox);
+
+    replay(outbox);
+    copyTheOtherHistory();
+
+    assertThat(cluster.readAll()).containsOnlyOnceElementsOf(rows);
+  }
+
+  @Test
+  @KnownBug("copied-history-repeats")
+  void soIsARedirectedRetryThatCannotReachTheChildUntilTheCopyHasEnded() {
+    SimProducer producer = cluster.producer("orders");
+    producer.resendFor(100 * SECOND);
+    long parent = cluster.admin().laneOf("orders", "merchant", "order").id();
+    Sent sent = goBackInDoubt(producer);
+    world.network().isolate(producer.machine());
+    world.runFor(8 * SECOND);
+    cluster.admin().split(parent, 3);
+    Trap redirect =
+        cluster.aim().atReply(Reply.Refused.class, it -> it.refusal() instanceof Refusal.Sealed);
+    redirect.then(_ -> producer.machine().pause());
+    world.network().heal();
+    cluster.await("it is redirected", redirect::hasSprung);
+
+    copyTheOtherHistory();
+    producer.machine().resume();
+    cluster.await("it is answered", () -> producer.pending() == 0);
+
+    assertThat(cluster.readAll()).containsOnlyOnce(sent);
+  }
+
+  private List<Sent> goBackWithRowsOf(SimOutbox outbox) {
     SimOutbox.Copy first = outbox.startCopy(ProducerOptions.DEFAULT);
     List<Sent> rows =
         IntStream.range(0, 60).mapToObj(i -> outbox.add("k" + i, "", 20_000)).toList();
@@ -92,17 +160,12 @@ class CopiedHistoryTest {
     world.runFor(SECOND);
     first.machine().losePower();
     goBack();
-    if (afterTheCopy) {
-      copyTheOtherHistory();
-    }
+    return rows;
+  }
+
+  private void replay(SimOutbox outbox) {
     outbox.startCopy(ProducerOptions.DEFAULT);
     cluster.await("it has replayed", outbox.add("last", "", 32)::isSaved);
-    if (!afterTheCopy) {
-      copyTheOtherHistory();
-    }
-    world.runFor(SECOND);
-
-    assertThat(cluster.readAll()).containsOnlyOnceElementsOf(rows);
   }
 
   private Sent goBackInDoubt(SimProducer producer) {
@@ -120,10 +183,14 @@ class CopiedHistoryTest {
   }
 
   /** Logs that have saved nothing would give way instead. */
-  private void copyTheOtherHistory() {
+  private void startTheOtherHistory() {
     world.runFor(8 * SECOND);
     rollback.send("orders", rollback.ledLogs());
     added.forEach(SimNode::start);
+  }
+
+  private void copyTheOtherHistory() {
+    startTheOtherHistory();
     world.runFor(15 * SECOND);
     assertThat(cluster.marks()).containsKey("node.history_copied");
   }

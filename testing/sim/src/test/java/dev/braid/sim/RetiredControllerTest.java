@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.Tuning;
 import dev.braid.broker.WrongFolderException;
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -13,9 +16,12 @@ import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +109,82 @@ class RetiredControllerTest {
     assertThatOnlyTheOthersServe();
   }
 
+  /** A node with no cluster has then answered the controller's last dial. */
+  @Test
+  void norIfTheyWereFirstStartedBeforeTheirDisksWereMounted() {
+    retire(founders);
+    SimDisk.Backup third = founders.getLast().machine().disk().backUp();
+    founders.forEach(it -> it.machine().disk().wipe());
+    founders.forEach(SimNode::start);
+    world.runFor(SECOND);
+    founders.getLast().machine().kill();
+    founders.getLast().machine().disk().restore(third);
+
+    rollback.goBack();
+
+    assertThatOnlyTheOthersServe();
+  }
+
+  @Test
+  @KnownBug("two-clusters-after-a-rollback")
+  void norWhileTheLaterControllerIsElecting() {
+    retire(founders);
+    world.runFor(40 * SECOND);
+    Sent stray = cluster.startProducer("orders", ProducerOptions.DEFAULT).send("stray", "");
+    cluster.leaderOf(Ids.CONTROLLER_LOG).machine().losePower();
+
+    rollback.goBack();
+    world.runFor(15 * SECOND);
+
+    assertThat(stray.isSaved()).isFalse();
+  }
+
+  @Test
+  @KnownBug("two-clusters-after-a-rollback")
+  void norIfTheLaterClusterCannotReachThem() {
+    for (SimNode later : retire(founders)) {
+      founders.forEach(it -> world.network().cut(later.machine(), it.machine()));
+    }
+    world.runFor(40 * SECOND);
+
+    rollback.goBack();
+
+    assertThatOnlyTheOthersServe();
+  }
+
+  /** Nobody dials their addresses, and a log needs no controller to take a send. */
+  @Test
+  @KnownBug("two-clusters-after-a-rollback")
+  void norDoRetiredNodesThatNeverHeldTheController() {
+    founders.getLast().start();
+    IntStream.range(0, 6).forEach(_ -> cluster.addNode());
+    world.runFor(90 * SECOND);
+    List<SimNode> all = List.copyOf(cluster.nodes());
+    List<LogInfo> logs = cluster.admin().view().logs();
+    LogInfo log =
+        logs.stream()
+            .filter(it -> Collections.disjoint(nodesOf(it), nodesOf(logs.getFirst())))
+            .findFirst()
+            .orElseThrow();
+    cluster.admin().move(cluster.admin().laneOf("orders", "stray", "").id(), log.id());
+    world.runFor(3 * SECOND);
+    SimProducer producer = cluster.producer("orders");
+    world.network().isolate(producer.machine());
+    List<SimNode> three = nodesOf(log);
+    List<SimDisk.Backup> copies = three.stream().map(it -> it.machine().disk().backUp()).toList();
+    retire(three);
+    retire(all.stream().filter(it -> !three.contains(it)).toList());
+    world.runFor(40 * SECOND);
+
+    three.forEach(it -> it.machine().disk().restore(copies.get(three.indexOf(it))));
+    three.forEach(SimNode::start);
+    world.network().heal();
+    Sent stray = producer.send("stray", "");
+    world.runFor(20 * SECOND);
+
+    assertThat(stray.isSaved()).isFalse();
+  }
+
   @Test
   void oneThatWasOnlyDownRejoinsAndSoDoTheOthersOnceEmptied() {
     retire(founders);
@@ -146,6 +228,10 @@ class RetiredControllerTest {
     world.runFor(15 * SECOND);
 
     assertThat(cluster.nodes()).allMatch(SimNode::isReady);
+  }
+
+  private List<SimNode> nodesOf(LogInfo log) {
+    return log.voters().stream().map(it -> cluster.nodes().get(it.node() - 1)).toList();
   }
 
   private List<SimNode> retire(List<SimNode> nodes) {

@@ -152,9 +152,10 @@ final class FormerVoterWatch {
 
     @Override
     public void onFrame(Connection from, byte[] frame) {
-      if (from != connection || told) {
+      // A node of no cluster may have yet to mount its disk. The close will show its restart.
+      if (from != connection || told || isWelcome(frame, 0)) {
         return;
-      } else if (isWelcome(frame)) {
+      } else if (isWelcome(frame, metadata.clusterId())) {
         told = true;
         var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
         // The first frame of a peer lifts the limit on their size.
@@ -166,10 +167,10 @@ final class FormerVoterWatch {
       }
     }
 
-    private boolean isWelcome(byte[] frame) {
+    private boolean isWelcome(byte[] frame, long clusterId) {
       try {
         return Reply.CODEC.decode(frame) instanceof Reply.Welcome welcome
-            && welcome.clusterId() == metadata.clusterId();
+            && welcome.clusterId() == clusterId;
       } catch (MalformedException otherProgram) {
         return false;
       }

@@ -107,7 +107,9 @@ final class LaneMap {
   }
 
   private long widthOf(long lane) {
-    return IntStream.range(0, size).mapToLong(i -> lanes[i] == lane ? endOf(i) - starts[i] : 0).sum();
+    return IntStream.range(0, size)
+        .mapToLong(i -> lanes[i] == lane ? endOf(i) - starts[i] : 0)
+        .sum();
   }
 
   /** False if the routes, in their order, leave a gap in these positions or overlap there. */

@@ -347,7 +347,8 @@ public final class ProducerCore implements Link.Listener {
     List<Routes.ToLane> successors = sealed.successors().lanes();
     if (stopIfCloned(outbox, sealed.next(), sealed.digest())) {
       return;
-    } else if (!map.replace(outbox.lane, successors) && !map.replaceInPart(outbox.lane, successors)) {
+    } else if (!map.replace(outbox.lane, successors)
+        && !map.replaceInPart(outbox.lane, successors)) {
       transmitter.retryLater(
           outbox, "a node named successors that do not cover lane " + outbox.lane);
       return;
