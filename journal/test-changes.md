@@ -1226,3 +1226,8 @@ A model that wrote none of these changes read every altered or removed line of t
 ## `CopiedHistoryTest.soIsANamedProducersReplay`
 
 Its steps moved into `goBackWithRowsOf` and `replay`, which new tests share. Its load, timing and assertion are as they were.
+## `lost-with-the-controller.sh` repeats a set-up that missed
+
+Its case `nodes` needs a split to put a child in a log on the added nodes. After 10 ms a split settles for the quickest half of the other logs, which here is two of four, and the two old logs often answer first.
+The script then ended with "cannot tell", as it would have in two of five set-ups on a busy machine. Waiting longer cannot help, and no command chooses a split's logs. Moving a child afterwards would test another lineage.
+It now starts afresh, at most ten times. That happens only before the rollback, so no verdict is discarded. Its faults, load and assertions are the same. Nobody else has read this change yet.

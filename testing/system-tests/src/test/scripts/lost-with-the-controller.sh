@@ -22,6 +22,15 @@ await_log() { # Prints the first log that has a leader, and voters that match.
   for _ in {1..40}; do logs | grep -E " $1\$" | cut -d' ' -f1 | grep -m1 . && return; sleep 1; done
   false
 }
+# A split takes the logs that answer first, which may all be forgetful. This is called only before
+# the rollback, so no verdict is thrown away.
+set_up_again() {
+  ((${SET_UPS:=1} < 10)) || give_up "$1"
+  say "setting up again: $1"
+  for n in "${!pid[@]}"; do stop "$n" KILL; done
+  rm -rf "$work"
+  SET_UPS=$((SET_UPS + 1)) exec "$0" "${braid%/*}" "$case"
+}
 
 founders=3
 [[ $case == seal ]] && founders=6
@@ -45,7 +54,7 @@ fi
 send 1 200 >/dev/null || give_up "no messages"
 intact=$(logs | grep -v ' 1,2,' | cut -d' ' -f1 | tr -d '\n')
 ask consume payments --group before --json --count 200 | grep -E "\"lane\":\"?[0-9]+000[${intact}]\b" |
-  grep -oP '"value":"\K\d+' >"$work/owed" || give_up "no message is in an intact log"
+  grep -oP '"value":"\K\d+' >"$work/owed" || set_up_again "no message is in an intact log"
 sleep 2
 
 for n in 1 2 4 5 6; do stop $n KILL; done
