@@ -3,6 +3,7 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Position;
@@ -15,7 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An operator releases a parked order, beside a limit on lag or a merge. */
+/** An operator releases a parked order, beside a limit on lag, a merge or a quota. */
 class ReleaseTest {
   private final Shop shop =
       new Shop(
@@ -72,6 +73,42 @@ class ReleaseTest {
     assertThat(merge.order).allMatch(ledger::hasHandled);
     assertThat(shop.cursorOf(merge.child).parked()).isEmpty();
     shop.close();
+  }
+
+  @Test
+  @KnownBug("release-at-a-quota")
+  void aReleaseNeedsNoRoomForMoreDeadLetters() {
+    assertThat(releaseAtTheQuota()).allMatch(ledger::hasHandled);
+  }
+
+  /** The checker sees to their order. */
+  @Test
+  void aReleaseThatWaitedForRoomDeliversEveryMessage() {
+    List<Sent> later = releaseAtTheQuota();
+    limitDeadLetters(Long.MAX_VALUE);
+    shop.run(10);
+
+    assertThat(later).allMatch(ledger::hasHandled);
+    shop.close();
+  }
+
+  /** Returns the order's messages that came after the dead-letter topic had filled. */
+  private List<Sent> releaseAtTheQuota() {
+    LaneInfo lane = shop.startingLanes.getFirst();
+    park(lane, 2);
+    limitDeadLetters(1);
+    shop.run(2);
+    List<Sent> later = shop.merchant("shop").ofOneOrder("bad").burst(3).sends();
+    shop.run(2);
+    assertThat(release(lane)).isEqualTo(new Result.Done());
+    shop.run(30);
+    return later;
+  }
+
+  private void limitDeadLetters(long bytes) {
+    TopicSettings settings = shop.admin.view().topic("orders.dead").orElseThrow().settings();
+    shop.admin.call(
+        new Operation.AlterTopic("orders.dead", settings.withQuotaBytes(bytes)), Result.Done.class);
   }
 
   private record Merge(LaneInfo parent, LaneInfo child, List<Sent> order) {}

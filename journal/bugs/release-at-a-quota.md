@@ -1,0 +1,28 @@
+# release-at-a-quota
+
+- Status: open
+- Class: Stops
+- Found by: seed 9,002,524, on 73131e1f
+
+## How it showed
+
+The disks were small, and a parked sub-key had a sale. Its dead letters grew to [the topic's share of the disks](../../docs/topics.md), and their log refused more.
+An operator released three sub-keys that still had messages to copy. Each replayed the dead letters that it had, and then stayed `REPLAYING` for the rest of the run. Two were in sealed lanes, so the group also read none of those lanes' children.
+
+Nothing was lost. When the disks were given more room 30 s into the stop, the same seed passed every check.
+
+## Cause
+
+Workers drop a parked sub-key's messages, and the slice moves past them. From then on they reach the group only by way of the dead-letter topic, even after a release. `DeadLetterWriter` retries a refused append for ever.
+A dead-letter topic keeps everything, so a replay frees no room. A quota that an operator has set has the same effect.
+
+## Fix
+
+None. Raise the dead-letter topic's quota, or give its disks room. `BraidTopicNearQuota` warns at 80%.
+
+- Exempting a released sub-key from the limit would let its whole backlog onto disks that are nearly full, and stop other topics.
+- Replaying the rest from the lane itself needs no room. It needs a slice to go back for one sub-key, also in a sealed lane, which was too large a change for the last hour.
+
+## Test
+
+`ReleaseTest.aReleaseNeedsNoRoomForMoreDeadLetters`. Beside it, `aReleaseThatWaitedForRoomDeliversEveryMessage` raises the quota. The seeds do not excuse this stop, so one that meets it fails.
