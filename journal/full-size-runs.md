@@ -77,3 +77,11 @@ By the leaders' own histogram, 14% of saves took over 25 ms, and 1.9% over 50. A
 
 Seeds 501, 503 and 504 then recovered, with longest writes of 2.6, 3.8 and 3.9 s. The first closed with a p99 of 149 ms, against a limit of 150.
 After the loss, a message costs 8 to 12 packets for two seconds, against 4.4 before it. About 20,000 new connections are part of that, and have not been looked into.
+
+## The run of f3377538
+
+### The question
+Written before the machines were borrowed. With TLS, does the final data path keep every write under 5 s on 300 brokers: from a cold start, and through the hard cases together? How far is it then from the skeleton, and what do lane-mates wait at the split?
+
+[Eighteen brokers](eighteen-brokers.md) cannot say. They have neither 20,000 producers with 32 relays each, nor twenty logs for the sale, nor a zone of a hundred nodes, nor the tunnels' cost among 450 machines.
+We expect 500 core-hours: 144 to start, 100 for the sale, 45 for the skeleton, 110 for the hard cases, and the rest for fetching and slack.
