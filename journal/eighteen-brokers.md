@@ -10,7 +10,7 @@ Written before the machines were borrowed. [On 300 brokers](full-size-runs.md), 
 The smallest cluster that has the full size's load on each machine, and districts of several nodes, is 18 brokers and 9 load machines.
 
 ## The answers
-**None of those is the cause, and nothing was changed for them.** The handshakes cost about half a second.
+**None of those is the cause, and nothing was changed for them.** The handshakes cost about half a second here. **That misled us:** [at full size](full-size-runs.md#the-run-of-f3377538) the cold start took a minute.
 
 The code was b3afc569 with [switches](trials/eighteen-brokers.patch), on machines of 4 cores, with TLS: 90,000 messages a second, 120 lanes and 60 workers. Every run was safe. They took 32 core-hours.
 In this table, 12,800 producers had 3 connections each, so that a broker had its full 2,133. After 20 s of warm-up and 15 s more, a sale rose to 30,000 a second in half a second.

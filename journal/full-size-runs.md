@@ -85,3 +85,56 @@ Written before the machines were borrowed. With TLS, does the final data path ke
 
 [Eighteen brokers](eighteen-brokers.md) cannot say. They have neither 20,000 producers with 32 relays each, nor twenty logs for the sale, nor a zone of a hundred nodes, nor the tunnels' cost among 450 machines.
 We expect 500 core-hours: 144 to start, 100 for the sale, 45 for the skeleton, 110 for the hard cases, and the rest for fetching and slack.
+
+### The answer
+**No. Both workloads were safe, and every aim of time was missed, most by more than in the first run.** [scale.md](../docs/scale.md#on-300-brokers) has each aim beside its measurement.
+The sale, the skeleton and the hard cases ran once each, in that order, on the same 450 machines, from one kit of `bench/spread`. They cost 424 core-hours, of which 138 went in starting.
+
+We disturbed two of them slightly. We read the load machines' counters once, in the sale's measured second 13, and we fetched logs until about the skeleton's third measured second.
+
+Sends that were waiting, in thousands, by about the seconds since the load began:
+
+| | 2 | 5 | 7 | 12 | 22 | 31 | 41 | 53 | 64 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 87d2dddb, without TLS | 814 | 822 | 207 | 63 | 64 | 57 | 61 | 58 | 81 |
+| the sale | 2,492 | 4,309 | 5,165 | 3,724 | 2,400 | 948 | 339 | 161 | 96 |
+| the hard cases, before their sales | 2,307 | 2,693 | 2,028 | 1,039 | 756 | 799 | 128 | | |
+
+In the hard cases, delivery was already 8 to 10 s late when the zone was killed, ten seconds after the sleepers woke. About 1.8 million sends a second were then saved, of 1.95 million offered.
+The zone's return did not end that. The backlog grew to 7.2 million, and fell only when the sales had ended. Packets a message did not grow: 3.67 at the peak, against 3.90 before.
+
+### What was measured
+- **Producers dialled far more than they needed.** By second 53 of the sale's load, the median load machine had dialled 13,900 times (8,000 to 18,900), and held 5,300 sockets.
+  Brokers took 230,000 hellos from clients in the sale's measured minute. In the hard cases they took a million, where replacing a zone's relays needs about 220,000.
+- **Slow leaders drew crowds.** Five brokers had over 11,000 open files in the sale. Node 194 went from 2,094 to 13,737 in 30 s, and its process took 1.5 to 2 cores throughout. The cold start ended when that crowd left.
+  Nodes 194 and 195 were among the worst in both workloads, so their machines were probably slow.
+- **That node got little relief.** It began no move for 16 s, took over a second log then, and never gave its own away. Most of its moves were not sealed. In the whole run, 961 moves were declined and 1,108 reservations were late.
+- **The wait is in the producers.** Sampled sends of other keys that took 100 to 500 ms spent 100 there, 7 at a relay, 6 in the leader's queue and 9 in the commit.
+- **Relays refused 2.4 million requests** in the sale and 22 million in the hard cases, against 205,000 in the first run. Leaders saw 1.8 and 3.4 million duplicates, and stored none.
+- **There is less CPU to spare.** Before the sale, the median broker's machine was 58% busy against 51 in the first run, and the median load machine 65% against 53. The two typical machines that we read had under half a core idle in the first seconds.
+- Workers were given 121,416 and 42,530 messages again, with their original IDs, against 790.
+
+### What we infer
+This is from reading the code, and was not traced. No run of f3377538 was without TLS, so other changes since 87d2dddb are not ruled out.
+
+1. A producer that doubts a relay gives it a second to answer (`NodeRouter.expectAnswer`), even if its handshake is still queued on the producer's own machine. It then dials another, which joins that queue.
+   It may do so once a second, so 133 producers may add 133 handshakes a second to a machine that is already late.
+2. After two relays have failed, a producer dials the leader itself (`Hedges.replaceRelayIfUseless`). All 20,000 do that to the same slow node, and the handshakes take the CPU that it lacked.
+3. Delays are clamped to 255 ms. While most logs are that late, none is twice the usual, so the worst cannot shed.
+4. Producers that have changed relays no longer share them, so each machine talks to more brokers, and the tunnels cost more. They stay apart for a minute or two.
+5. `Coalescer` holds sends while trips are long, which may be the 100 ms in the producers.
+
+The first two break the rule that being late adds no load. The budgets were sized for dials that cost a few packets.
+
+### Our wrong guesses
+- **That 18 brokers would show the cost of the handshakes.** They had as many for each machine, and a longest write of 0.95 to 4.2 s. But they had no very slow machine, and their tunnels were cheaper.
+- **That `sim crowd` covered the hard cases.** It recovered on two fresh seeds just before, with writes of 2.9 and 3.5 s. A dial costs it no CPU.
+- **That waiting for connections in `ready()` only hid half a second.** At this size it might have kept the first loop from starting. It would not have helped after the lost zone.
+
+### What to try next
+None of this was built. First give a dial a cost at both ends in `sim crowd`, and see it fail. Then:
+
+- Never give up a dial whose handshake waits on the producer's own machine, and wait longer after each dial in vain.
+- Keep one budget of dials for all the producers of a process.
+- Let a node that is short of CPU put off new clients' handshakes.
+- Raise the clamp on delays, so that the slowest log stands out when all are slow.

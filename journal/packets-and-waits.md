@@ -20,7 +20,7 @@ The simulated columns are of seed 1, before any change below. Figures are for ea
 | `Ping`, `Echo` | 0.02 | 0.03 | 0.02 | no |
 
 So frames that the skeleton lacks are about 0.17 of the 0.40. The rest was bare acknowledgements: Linux sends one when an answer takes 40 ms, and then one for the next request too.
-The simulation has only the first kind, and [`TCP_QUICKACK`](relays.md#tcps-own-acknowledgements) now prevents the second. By count we expect about 3.8 in the next run.
+The simulation has only the first kind, and [`TCP_QUICKACK`](relays.md#tcps-own-acknowledgements) now prevents the second. By count we expected about 3.8 in the next run. [It gave 4.08](full-size-runs.md#the-run-of-f3377538), while its cold start was still clearing.
 
 ## Waits
 Traces of the same run, in mean ms:

@@ -22,7 +22,7 @@ A producer with no send waiting for the parent goes straight to the children. On
 | 5,000 | 3,489; 718 | 1,483; **1,616** | 3,343; 2,410 |
 | 3,000 | 1,832; 1,263 | 1,890; **1,924** | 1,957; 1,976 |
 
-It does not help lane-mates where the sale alone is more than the node can take. It has not run on real machines, where the news is later, and more producers will have a send at the parent.
+It does not help lane-mates where the sale alone is more than the node can take. On real machines the news is later, and more producers will have a send at the parent.
 
 ## What it costs
 
@@ -44,3 +44,5 @@ Now, once a relay has a backlog for a node, it finds any key that makes most of 
 
 At 60,000 events it changed nothing, on one seed. The rest of the wait is in the node, behind what the relays' windows had already let through.
 Deferring only sends to lanes known to be sealed would be narrower, but a relay hears of the seal too late. That was not built.
+
+With both the news and this, lane-mates' worst second [on 300 brokers](full-size-runs.md#the-run-of-f3377538) was 664 ms, against 1,647 before. That is one run of each, and does not say which helped.
