@@ -33,6 +33,7 @@ Three cases still store a message twice, with one ID. The bug was once marked as
 - The reopened log has told a producer that its lane was sealed without the send, and the producer then cannot reach the child until the search has ended. That send is no longer in doubt, so no log can tell it from a new one.
 - A lane had split or moved into a log on nodes that the controller then forgot. A named producer replays to the reopened parent, and the forgotten log later comes back whole. That is no race, and no copier has a part in it: both records were acknowledged before the histories met.
   Under load it showed in 9 runs of 12, with 18 to 59 repeats among 200 earlier rows. The producer had been stopped by [its lost lanes](client-of-a-lost-history.md), and replayed all its rows.
+  On real processes, one run read 269 messages for 200 rows. With the replay after the histories had met, it read 200.
 
 By reading, the search also misses a repeat that retention has already dropped.
 
