@@ -112,6 +112,7 @@ The zone's return did not end that. The backlog grew to 7.2 million, and fell on
 - **The wait is in the producers.** Sampled sends of other keys that took 100 to 500 ms spent 100 there, 7 at a relay, 6 in the leader's queue and 9 in the commit.
 - **Relays refused 2.4 million requests** in the sale and 22 million in the hard cases, against 205,000 in the first run. Leaders saw 1.8 and 3.4 million duplicates, and stored none.
 - **There is less CPU to spare.** Before the sale, the median broker's machine was 58% busy against 51 in the first run, and the median load machine 65% against 53. The two typical machines that we read had under half a core idle in the first seconds.
+- All 318 failures came between 60 and 62 s after the load began, when the first sends reached their deadline. Not all had waited so long: an outbox fails its later sends too, and one had waited 7 s.
 - Workers were given 121,416 and 42,530 messages again, with their original IDs, against 790.
 
 ### What we infer

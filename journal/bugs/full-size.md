@@ -8,7 +8,7 @@
 
 On 300 brokers, 5e4459dc fell behind in its first second, and other keys' p99 reached a minute. 87d2dddb carried the load, but other keys' p99 was 102 ms, lane-mates waited 1.6 s at the split, and a write waited 9.8 s in the cold start.
 
-f3377538, with TLS, was safe but slower. Its cold start took a minute to clear, 318 sends failed at their deadline, and other keys' typical p99 was 338 ms. In the hard cases it fell 7 million sends behind, and 3 failed.
+f3377538, with TLS, was safe but slower. Its cold start took a minute to clear, 318 sends failed, and other keys' typical p99 was 338 ms. In the hard cases it fell 7 million sends behind, and 3 failed.
 
 ## Cause
 
