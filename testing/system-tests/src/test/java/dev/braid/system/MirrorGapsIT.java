@@ -8,11 +8,15 @@ import dev.braid.client.Worker;
 import dev.braid.history.CopyKind;
 import dev.braid.history.LiveLanes;
 import dev.braid.history.Query;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.DeadLetterPolicy;
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.server.local.LocalNode;
 import dev.braid.view.GroupLag;
 import dev.braid.view.Snapshot;
 import dev.braid.view.StuckMessage;
@@ -22,11 +26,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No group is moved to a site that lacks what it is owed. */
 @Tag("slow")
@@ -73,8 +81,7 @@ class MirrorGapsIT {
   void aSwitchWaitsForAGroupThatIsOwedWhatTheStandbyHasDropped() throws IOException {
     east.admin.ensureGroup("pay", CopyKind.ARCHIVE.groupOf(1), GroupSettings.DEFAULT);
     send();
-    ProcessBuilder command = release.command("mirror run pay" + sites).redirectErrorStream(true);
-    Process copier = command.redirectOutput(folder.resolve("copier").toFile()).start();
+    Process copier = startCopier();
     try {
       Wait.until(() -> assertThat(folder.resolve("copier")).content().contains("mirroring pay"));
       awaitExpiry(west);
@@ -88,6 +95,52 @@ class MirrorGapsIT {
     } finally {
       copier.destroyForcibly().onExit().join();
     }
+  }
+
+  /** The source's only disk goes back by so many messages, and then takes more. */
+  @KnownBug(value = "mirror-of-a-rolled-back-source", cases = "3, 5")
+  @ParameterizedTest
+  @CsvSource({"0, 5", "3, 1", "3, 5"})
+  void aSwitchAfterARollbackFailsOrHasAllThatCameLater(int lost, int later) throws Exception {
+    east.admin.alterTopic("pay", TopicSettings.DEFAULT.withSplitting(false));
+    LocalNode node = east.processes.nodes().getFirst();
+    Process copier = startCopier();
+    try {
+      Wait.until(() -> assertThat(folder.resolve("copier")).content().contains("mirroring pay"));
+      node.stop();
+      copy(node.data(), folder.resolve("backup"));
+      east.processes.start();
+      IntStream.range(0, lost).forEach(_ -> send());
+      Wait.until(() -> assertThat(laneAt(west).extent().end()).isEqualTo(lost));
+      release.pause(copier);
+      node.kill();
+      node.wipe();
+      copy(folder.resolve("backup"), node.data());
+      east.processes.start();
+      List<MessageId> saved = Stream.generate(this::send).limit(later).toList();
+      copier.destroyForcibly().onExit().join();
+      copier = startCopier();
+
+      int status = release.command("mirror switch pay --wait 80s" + sites).start().waitFor();
+      if (status == 0 || lost == 0) {
+        assertThat(status).isZero();
+        assertThat(west.admin.readLane(laneAt(west).id(), Range.ALL, 0).deliveries())
+            .map(Delivery::id)
+            .containsAll(saved);
+      }
+    } finally {
+      copier.destroyForcibly().onExit().join();
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException, InterruptedException {
+    assertThat(new ProcessBuilder("cp", "-aT", from.toString(), to.toString()).start().waitFor())
+        .isZero();
+  }
+
+  private Process startCopier() throws IOException {
+    ProcessBuilder command = release.command("mirror run pay" + sites).redirectErrorStream(true);
+    return command.redirectOutput(folder.resolve("copier").toFile()).start();
   }
 
   private MessageId send() {

@@ -59,6 +59,7 @@ final class Tracker {
     samples.add(copies);
     Survey first = Survey.of(source);
     source = source.refreshed();
+    requireNoRollback(copies, first);
     boolean parks = source.groups().stream().anyMatch(it -> it.deadLetters().isPresent());
     Survey second = parks ? Survey.of(source) : first;
 
@@ -88,6 +89,22 @@ final class Tracker {
         && copies.silent().isEmpty()
         && first.silent().isEmpty()
         && lanes.size() == copies.lanes().size();
+  }
+
+  /** The standby takes whatever comes below its watermarks for repeats. */
+  private static void requireNoRollback(Survey copies, Survey originals) {
+    for (LogState log : copies.answers().values()) {
+      for (LogState.Copied copied : log.copied()) {
+        LaneState original = originals.lanes().get(copied.source());
+        if (original != null && original.end() < copied.offset()) {
+          throw new IllegalStateException(
+              "lane "
+                  + copied.source()
+                  + " of the source has lost messages that the standby has."
+                  + " Read those there, and then replace the standby");
+        }
+      }
+    }
   }
 
   private Optional<GroupInfo> followerOf(GroupInfo group) {
