@@ -2,12 +2,15 @@
 
 - Status: open
 - Class: Loss
-- Found by: a tester of [lost-lineage](../lost-lineage.md), by reading. A script has since shown it in the simulator
+- Found by: a tester of [lost-lineage](../lost-lineage.md), by reading. Scripts have since shown it in the simulator, and on real processes
 
 ## How it showed
 
 A sub-key was parked, and three more of its messages became dead letters. Two disks of its lane's log then went back to snapshots from before those three. The dead-letter topic's log lost nothing.
 Five more messages were acknowledged, and the sub-key was released. The group never got the first three of those five, and no error said so. With no dead letters after the snapshots, it got all five.
+
+On six real nodes, two of 24 parked sub-keys each skipped three messages, and went on with later ones. The control got all of them.
+Six more sub-keys got nothing from after the snapshots, while the run lasted. By reading, their letters' own log had gone back, and a replay passes no gap.
 
 The skipped messages stay in their topic until its retention drops them. So after such a rollback, [export](../../docs/export.md) the parked sub-keys' messages, or read them with a new group.
 
