@@ -5,6 +5,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.GroupSettings;
@@ -17,9 +18,11 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimGroup;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.Machine;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -28,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A merge across logs takes one seal, and completes whoever crashes and whenever. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -175,6 +179,43 @@ class InterruptedMergeTest {
     new Crew(shop.cluster, late).hire(2, MILLISECOND);
     shop.run(10);
     shop.close();
+  }
+
+  @KnownBug(value = "merge-spreads-an-outage", cases = "true")
+  @ParameterizedTest(name = "during a merge: {0}")
+  @ValueSource(booleans = {false, true})
+  void aHomeLogsOutageHoldsNoWriteToAnotherLog(boolean duringAMerge) {
+    holdASale();
+    SimProducer producer = shop.cluster.producer(Shop.TOPIC);
+    int home = shop.startingLanes.getFirst().log();
+    SimNode leader = shop.cluster.leaderOf(home);
+    List<SimNode> two =
+        Stream.concat(Stream.of(leader), nodesOf(home)).distinct().limit(2).toList();
+    String order =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "order" + i)
+            .filter(
+                it ->
+                    nodesOf(shop.admin.laneOf(Shop.TOPIC, HOT, it).log())
+                            .filter(two::contains)
+                            .count()
+                        < 2)
+            .findFirst()
+            .orElseThrow();
+    if (duringAMerge) {
+      pauseAt(Step.FROZEN, Party.HOME);
+    }
+    two.forEach(node -> node.machine().losePower());
+    shop.run(0.1);
+
+    assertThat(shop.world.runUntil(producer.send(HOT, order)::isSaved, 5 * SECOND)).isTrue();
+  }
+
+  private Stream<SimNode> nodesOf(int log) {
+    return shop.admin.view().logs().stream()
+        .filter(it -> it.id() == log)
+        .flatMap(it -> it.voters().stream())
+        .map(it -> shop.cluster.nodes().get(it.node() - 1));
   }
 
   /** Runs until that step, and holds the merge there for half a second. */
