@@ -65,6 +65,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 **Speed and size**
 - [The baseline](baseline.md), [the runs of round one](runs-round-one.md), and [what went wrong in them](runs.md)
 - [Beside the peers](peers.md): how Pulsar was fitted to the same runner and checker, and what small runs showed
+- [The last runs on one machine](last-runs.md): the final code in turn with the release and the first version, and each target
 - [Runs after the traces and pacing](quiet-runs.md): each target beside its measurement, and the stage behind each miss
 - [What is left of the sale's CPU and pauses](sale-costs.md): a larger young generation, and switches flipped at random within runs
 - [The runs of round two](runs-round-two.md): gray failures, and ledgers that batch, call out or commit slowly

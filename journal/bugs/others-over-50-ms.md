@@ -23,7 +23,7 @@ No key that it did not lead took over 50 ms, to acknowledgement or delivery, dir
 [Traces](../traces.md) then found why a plain sale missed on a calm host, and those causes are fixed.
 
 **Still open:** after a failover at a sale's peak, one node leads two logs. If that fills its loop, its own keys wait too. A host that withholds CPU, or stalls a disk that several replicas share, also breaks the promise.
-In [one `failover-at-peak` on a calm host](../quiet-runs.md), at 4325f85d, one second missed, at 94 ms. It came 4 s after a kill, and its slow messages were waiting for their leader to read them.
+In [three runs of `failover-at-peak` on a calm host](../last-runs.md), at a3c73678, the worst seconds were 56, 85 and 53 ms, and five of the 150 missed. The worst two came as a frozen node woke, and as a follower was killed.
 In `gray-failures`, other keys had 51 to 55 ms while a leader was stopped for 40 ms of every 100. Such a node [now gives way](../stopping-nodes.md).
 The large message's 0.4 s stays too.
 
