@@ -60,7 +60,7 @@ PROMISES = {
     "H10": "no group skips a message at the second site",
     "H11": "a switch and back loses nothing",
     "H14": "a standby splits by its own load",
-    "A1": "an offset holds one message",
+    "A1": "an offset has one message, and one time",
     "J1": "what is delivered was sent, unchanged",
     "J2": "the limits on a message",
     "J6": "no call outlasts its worker's close",
@@ -201,7 +201,7 @@ class Judge:
                 self.case("G9.4", it and call.id in it.copies.values(), call.at, call, it)
                 continue
             first = at_place.setdefault((call.lane, call.offset), call)
-            self.case("A1", first.n == call.n, call.at, first, call)
+            self.case("A1", (first.n, first.stamp) == (call.n, call.stamp), call.at, first, call)
             namesake = with_id.setdefault(call.id, call)
             if (call.group, call.n) in seen or namesake.n != call.n:
                 keeps_id = first.n != call.n or first.id == call.id
