@@ -17,7 +17,7 @@ A bridge read the topic's ID only when it started, and Kafka's producer follows 
 
 A bridge asks for the ID each second, and ends if it has changed. It may have written by then. So a bridge also starts no new group on a topic that has been written to, while Braid has a group for another topic of that name.
 
-Kafka's producer cannot be tied to one ID. A bridge that is frozen throughout may still write when it wakes, so the guide still says to stop the bridges first.
+Kafka's producer cannot be tied to one ID. A bridge that is frozen throughout may still write when it wakes, and the guide's reader would then have dropped the older messages. So each record has the topic's ID in `braid-destination`, and that reader passes over any with another.
 
 ## Cost
 
@@ -25,4 +25,4 @@ One request a second to Kafka. A bridge to a second Kafka cluster needs an empty
 
 ## Test
 
-`BridgeIT.aTopicThatIsMadeAgainGetsNoOlderMessageBehindANewerOne`, with `-Dbraid.slow=true`.
+`BridgeIT.aTopicThatIsMadeAgainGetsNoOlderMessageBehindANewerOne` and `BridgeIT.theGuidesReaderPassesOverWhatWasMeantForADeletedTopic`, with `-Dbraid.slow=true`.

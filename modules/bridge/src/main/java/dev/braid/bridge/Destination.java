@@ -17,7 +17,7 @@ import org.apache.kafka.common.utils.Utils;
  * divide the messages between two topics; and a count of partitions, so that no sub-key moves when
  * more are added.
  */
-record Destination(String topic, int partitions, String group) {
+record Destination(String topic, String topicId, int partitions, String group) {
   /** Of the topic's name, in the group's. */
   private static final int NAME_CHARACTERS = 100;
 
@@ -41,7 +41,7 @@ record Destination(String topic, int partitions, String group) {
             .mapToInt(Integer::parseInt)
             .min()
             .orElse(topic.partitions());
-    return new Destination(topic.name(), partitions, prefix + partitions);
+    return new Destination(topic.name(), topic.id(), partitions, prefix + partitions);
   }
 
   private static void requireNoNamesake(String topic, List<String> groups) {
@@ -67,6 +67,8 @@ record Destination(String topic, int partitions, String group) {
     headers.add("braid-key", message.key().getBytes(UTF_8));
     headers.add("braid-sub-key", message.subKey().getBytes(UTF_8));
     headers.add("braid-log-time", Long.toString(delivery.logTimeMillis()).getBytes(UTF_8));
+    // Kafka's producer follows a name to a new topic, so only a reader can drop a late record.
+    headers.add("braid-destination", topicId.getBytes(UTF_8));
     headers.add("braid-id", delivery.id().toString().getBytes(UTF_8));
     return record;
   }

@@ -137,6 +137,10 @@ class BridgeIT {
     send("order-0", "refunded");
 
     assertFirstCopiesAreWhatIsStored();
+    assertGuidesReaderSeesTheWholeOrder();
+  }
+
+  private void assertGuidesReaderSeesTheWholeOrder() throws IOException {
     Program reader = startGuidesReader();
     await("the guide's reader", () -> reader.outputSoFar().contains("refunded\n"));
     assertThat(reader.outputSoFar().lines().filter(it -> it.startsWith("merchant/order-0 ")))
@@ -212,6 +216,36 @@ class BridgeIT {
     createInKafka(Map.of());
     startBridge();
     assertFirstCopiesAreWhatIsStored();
+  }
+
+  @Tag("slow")
+  @Test
+  void theGuidesReaderPassesOverWhatWasMeantForADeletedTopic() throws Exception {
+    createInKafka(Map.of());
+    send("order-0", "authorized");
+    Program old = startBridge();
+    send("order-0", "captured");
+    awaitCopyOfAllSoFar();
+    old.close();
+    var newer = copies.stream().filter(it -> it.value().equals("captured")).findAny().orElseThrow();
+    var groups = cluster.admin.cluster().only(it -> it.name().equals(topic)).groups();
+    cluster.admin.deleteGroup(topic, groups.getFirst().name());
+    consumer.close();
+    consumer = null;
+    kafka.delete(topic);
+    kafka.create(topic, PARTITIONS, Map.of());
+
+    // As a frozen bridge would that woke before the new one had copied the older message.
+    try (var late = KafkaCluster.producer(Map.of("bootstrap.servers", kafka.address))) {
+      late.send(
+              new ProducerRecord<>(
+                  topic, newer.partition(), newer.key(), newer.value(), newer.headers()))
+          .get();
+    }
+    startBridge();
+    send("order-0", "settled");
+    send("order-0", "refunded");
+    assertGuidesReaderSeesTheWholeOrder();
   }
 
   @Test
@@ -290,9 +324,10 @@ class BridgeIT {
     String source =
         """
         import static java.nio.charset.StandardCharsets.UTF_8;
+        import org.apache.kafka.clients.admin.Admin;
         import org.apache.kafka.clients.consumer.*;
         import org.apache.kafka.common.serialization.*;
-        void main() { %s }
+        void main() throws Exception { %s }
         """
             .formatted(code.replace("localhost:9092", kafka.address).replace("payments", topic));
     Path file = Files.writeString(cluster.folder.resolve("Guide.java"), source);
