@@ -1231,3 +1231,8 @@ Its steps moved into `goBackWithRowsOf` and `replay`, which new tests share. Its
 Its case `nodes` needs a split to put a child in a log on the added nodes. After 10 ms a split settles for the quickest half of the other logs, which here is two of four, and the two old logs often answer first.
 The script then ended with "cannot tell", as it would have in two of five set-ups on a busy machine. Waiting longer cannot help, and no command chooses a split's logs. Moving a child afterwards would test another lineage.
 It now starts afresh, at most ten times. That happens only before the rollback, so no verdict is discarded. Its faults, load and assertions are the same. Nobody else has read this change yet.
+
+## `MirrorGapsIT.aSwitchAfterARollbackFailsOrHasAllThatCameLater`
+
+It lost its mark, and its rollback moved into a method that the archive's test shares. Its three cases keep their steps, and three were added, in two of which the frozen copier wakes.
+A switch that fails must now also name the rollback and leave the source unfenced, and the copier must end with that error. Nobody else has read this change yet.

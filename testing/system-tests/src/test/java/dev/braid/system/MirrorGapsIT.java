@@ -8,7 +8,6 @@ import dev.braid.client.Worker;
 import dev.braid.history.CopyKind;
 import dev.braid.history.LiveLanes;
 import dev.braid.history.Query;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
@@ -21,11 +20,13 @@ import dev.braid.view.GroupLag;
 import dev.braid.view.Snapshot;
 import dev.braid.view.StuckMessage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,29 +98,33 @@ class MirrorGapsIT {
     }
   }
 
-  /** The source's only disk goes back by so many messages, and then takes more. */
-  @KnownBug(value = "mirror-of-a-rolled-back-source", cases = "3, 5")
+  /**
+   * The source's only disk goes back by so many messages, and then takes more. The copier wakes, or
+   * is replaced.
+   */
   @ParameterizedTest
-  @CsvSource({"0, 5", "3, 1", "3, 5"})
-  void aSwitchAfterARollbackFailsOrHasAllThatCameLater(int lost, int later) throws Exception {
+  @CsvSource({
+    "0, 5, false",
+    "3, 1, false",
+    "3, 3, false",
+    "3, 5, false",
+    "3, 3, true",
+    "3, 5, true"
+  })
+  void aSwitchAfterARollbackFailsOrHasAllThatCameLater(int lost, int later, boolean wakes)
+      throws Exception {
     east.admin.alterTopic("pay", TopicSettings.DEFAULT.withSplitting(false));
-    LocalNode node = east.processes.nodes().getFirst();
     Process copier = startCopier();
     try {
       Wait.until(() -> assertThat(folder.resolve("copier")).content().contains("mirroring pay"));
-      node.stop();
-      copy(node.data(), folder.resolve("backup"));
-      east.processes.start();
-      IntStream.range(0, lost).forEach(_ -> send());
-      Wait.until(() -> assertThat(laneAt(west).extent().end()).isEqualTo(lost));
-      release.pause(copier);
-      node.kill();
-      node.wipe();
-      copy(folder.resolve("backup"), node.data());
-      east.processes.start();
+      rollBack(copier, lost, () -> laneAt(west).extent().end());
       List<MessageId> saved = Stream.generate(this::send).limit(later).toList();
-      copier.destroyForcibly().onExit().join();
-      copier = startCopier();
+      if (wakes) {
+        release.resume(copier);
+      } else {
+        copier.destroyForcibly().onExit().join();
+        copier = startCopier();
+      }
 
       int status = release.command("mirror switch pay --wait 80s" + sites).start().waitFor();
       if (status == 0 || lost == 0) {
@@ -127,10 +132,63 @@ class MirrorGapsIT {
         assertThat(west.admin.readLane(laneAt(west).id(), Range.ALL, 0).deliveries())
             .map(Delivery::id)
             .containsAll(saved);
+      } else {
+        assertEnds(copier, "the source has gone back");
+        assertThat(release.fail(1, "mirror switch pay --wait 80s" + sites, ""))
+            .contains("the source has gone back", "Nothing was changed");
+        assertThat(east.admin.cluster().topic("pay")).isPresent();
       }
     } finally {
       copier.destroyForcibly().onExit().join();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "5, false", "3, true", "5, true"})
+  void anArchiveEndsAfterARollback(int later, boolean wakes) throws Exception {
+    east.admin.alterTopic("pay", TopicSettings.DEFAULT.withSplitting(false));
+    String place = " --archive " + Files.createDirectory(folder.resolve("archive"));
+    String command = "archive run pay --timeout 60s --seeds " + east.seeds() + place;
+    Process copier = startCopier(command);
+    try {
+      Wait.until(() -> assertThat(folder.resolve("copier")).content().contains("archiving pay"));
+      rollBack(
+          copier,
+          3,
+          () ->
+              ReadIT.field(release.succeed("read pay --json --offline" + place, ""), "id").size());
+      IntStream.range(0, later).forEach(_ -> send());
+      if (wakes) {
+        release.resume(copier);
+        assertEnds(copier, "the cluster has gone back");
+      }
+      copier.destroyForcibly().onExit().join();
+      copier = startCopier(command);
+      assertEnds(copier, "the cluster has gone back");
+    } finally {
+      copier.destroyForcibly().onExit().join();
+    }
+  }
+
+  /** Loses so many messages once they have been copied, and leaves the copier frozen. */
+  private void rollBack(Process copier, int lost, LongSupplier copied) throws Exception {
+    LocalNode node = east.processes.nodes().getFirst();
+    node.stop();
+    copy(node.data(), folder.resolve("backup"));
+    east.processes.start();
+    IntStream.range(0, lost).forEach(_ -> send());
+    Wait.until(() -> assertThat(copied.getAsLong()).isEqualTo(lost));
+    release.pause(copier);
+    node.kill();
+    node.wipe();
+    copy(folder.resolve("backup"), node.data());
+    east.processes.start();
+  }
+
+  private void assertEnds(Process copier, String error) {
+    assertThat(copier.onExit()).succeedsWithin(Wait.LIMIT);
+    assertThat(folder.resolve("copier")).content().contains(error);
+    assertThat(copier.exitValue()).isOne();
   }
 
   private static void copy(Path from, Path to) throws IOException, InterruptedException {
@@ -139,7 +197,11 @@ class MirrorGapsIT {
   }
 
   private Process startCopier() throws IOException {
-    ProcessBuilder command = release.command("mirror run pay" + sites).redirectErrorStream(true);
+    return startCopier("mirror run pay" + sites);
+  }
+
+  private Process startCopier(String words) throws IOException {
+    ProcessBuilder command = release.command(words).redirectErrorStream(true);
     return command.redirectOutput(folder.resolve("copier").toFile()).start();
   }
 

@@ -11,4 +11,8 @@ import java.util.List;
  */
 public record Receipt(List<Integer> groups, DataObject object) {
   public static final Packed<Receipt> PACKED = new Packed<>(Receipt.class);
+
+  /** From a copier that has found a rollback. No keeper passes it. */
+  public static final Receipt ROLLED_BACK =
+      new Receipt(List.of(), new DataObject("", 0, 0, 0, List.of()));
 }

@@ -80,12 +80,12 @@ public final class Mirror {
   }
 
   private static PageSink sinkOf(Pairing pairing) {
-    StandbyWriter writer = new StandbyWriter(pairing.standby());
+    RollbackCheck checked = new RollbackCheck(pairing);
     return batch -> {
       if (batch.stream().anyMatch(it -> it.group() != pairing.copiers().id())) {
         throw Pairing.unpaired(pairing.standby());
       }
-      return () -> writer.copy(batch);
+      return () -> checked.copy(batch);
     };
   }
 }

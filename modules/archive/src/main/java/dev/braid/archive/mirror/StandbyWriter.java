@@ -7,6 +7,7 @@ import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.SlicePages;
 import dev.braid.protocol.model.StandbyWrite;
@@ -44,12 +45,37 @@ final class StandbyWriter {
   void copy(List<SlicePages> batch) {
     long began = System.nanoTime();
     for (var failure = attempt(batch); failure.isPresent(); failure = attempt(batch)) {
-      if (System.nanoTime() - began > PATIENCE.toNanos()) {
-        throw failure.get();
-      }
-      LockSupport.parkNanos(PAUSE.toNanos());
-      standby = standby.unchanged();
+      prepareRetry(began, failure.get());
     }
+  }
+
+  /** Returns once every log with a lane in one of these ranges has answered. */
+  Survey survey(List<Range> ranges) {
+    long began = System.nanoTime();
+    while (true) {
+      Set<Integer> logs =
+          standby.view().lanes().stream()
+              .filter(it -> it.topic() == standby.topic().id())
+              .filter(it -> ranges.stream().anyMatch(it.range()::overlaps))
+              .map(LaneInfo::log)
+              .collect(Collectors.toSet());
+      Survey survey = Survey.of(standby); // The view may lack lanes that other logs now have.
+      if (survey.answers().keySet().containsAll(logs)) {
+        return survey;
+      }
+      prepareRetry(
+          began,
+          new BraidException(
+              new Problem(Problem.Code.UNAVAILABLE, "a log of the standby does not answer")));
+    }
+  }
+
+  private void prepareRetry(long began, BraidException failure) {
+    if (System.nanoTime() - began > PATIENCE.toNanos()) {
+      throw failure;
+    }
+    LockSupport.parkNanos(PAUSE.toNanos());
+    standby = standby.unchanged();
   }
 
   private Optional<BraidException> attempt(List<SlicePages> batch) {

@@ -1,41 +1,69 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.archive.write.Fingerprint;
 import dev.braid.client.BraidException;
 import dev.braid.history.Offsets;
 import dev.braid.history.Span;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneState;
 import dev.braid.protocol.model.LogState;
+import dev.braid.protocol.model.Range;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What each log of a site had committed of a topic, at some moment after it was asked.
  *
- * @param answers by log
+ * @param answers by log, without the fingerprints
  * @param silent the other logs
+ * @param fingerprints in a standby: each packed {@link Fingerprint}, by its lane
  */
-record Survey(Map<Long, LaneState> lanes, Map<Integer, LogState> answers, Set<Integer> silent) {
+record Survey(
+    Map<Long, LaneState> lanes,
+    Map<Integer, LogState> answers,
+    Set<Integer> silent,
+    Offsets fingerprints) {
   static Survey of(SiteTopic site) {
     return of(site.inEachLog(log -> Map.entry(log, ask(site, log))));
   }
 
   static Survey of(List<Map.Entry<Integer, Optional<LogState>>> logs) {
-    Survey survey = new Survey(new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
+    Survey survey = new Survey(new TreeMap<>(), new TreeMap<>(), new TreeSet<>(), new Offsets());
     for (var log : logs) {
       log.getValue()
           .ifPresentOrElse(
-              it -> survey.answers.put(log.getKey(), it), () -> survey.silent.add(log.getKey()));
+              it -> survey.add(log.getKey(), it), () -> survey.silent.add(log.getKey()));
     }
     survey
         .answers
         .values()
         .forEach(log -> log.lanes().forEach(it -> survey.lanes.put(it.lane(), it)));
     return survey;
+  }
+
+  private void add(int log, LogState state) {
+    List<LogState.Copied> copied = new ArrayList<>();
+    for (LogState.Copied row : state.copied()) {
+      if (row.source() < Fingerprint.ROW) {
+        copied.add(row);
+      } else {
+        fingerprints.raise(row.source() - Fingerprint.ROW, row.range(), row.offset());
+      }
+    }
+    answers.put(log, new LogState(state.lanes(), copied));
+  }
+
+  /** Of a standby: the last messages that it was sent of a source lane. */
+  Stream<Fingerprint> fingerprintsOf(long lane) {
+    return fingerprints.rowsIn(lane, Range.ALL).stream()
+        .filter(it -> it.offset() > 0)
+        .map(it -> Fingerprint.unpack(lane, it.offset()));
   }
 
   private static Optional<LogState> ask(SiteTopic site, int log) {

@@ -28,6 +28,8 @@ public final class Switchover {
   private static final Duration CATCH_UP = Duration.ofSeconds(5);
 
   private final Tracker tracker;
+  private final RollbackCheck rollbacks;
+  private final GroupInfo copiers;
   private final Duration patience;
   private SiteTopic source;
   private SiteTopic standby;
@@ -35,6 +37,8 @@ public final class Switchover {
 
   private Switchover(Pairing pairing, Duration patience) {
     this.tracker = new Tracker(pairing);
+    this.rollbacks = new RollbackCheck(pairing);
+    this.copiers = pairing.copiers();
     this.patience = patience;
     this.source = pairing.source();
     this.standby = pairing.standby();
@@ -59,8 +63,9 @@ public final class Switchover {
   }
 
   private Duration run(Pairing pairing) {
+    explained("Nothing was changed", () -> await(this::compare));
     if (source.topic().role() == TopicRole.PRIMARY) {
-      explained("Nothing was changed", () -> rehearse(pairing.copiers()));
+      explained("Nothing was changed", this::rehearse);
     }
     began = System.nanoTime();
     explained(
@@ -88,7 +93,19 @@ public final class Switchover {
     }
   }
 
-  private void rehearse(GroupInfo copiers) {
+  private Optional<String> compare() {
+    standby = standby.unchanged();
+    source = source.refreshed();
+    Survey copies = Survey.of(standby);
+    Survey originals = Survey.of(source);
+    if (!copies.silent().isEmpty() || !originals.silent().isEmpty()) {
+      return Optional.of("a log does not answer");
+    }
+    rollbacks.compare(copies, originals);
+    return Optional.empty();
+  }
+
+  private void rehearse() {
     for (GroupInfo group : source.groups()) {
       if (!group.isOvertaken()
           && standby.group(group.name()).filter(GroupInfo::isOvertaken).isPresent()) {
@@ -170,10 +187,23 @@ public final class Switchover {
               .findFirst()
               .map(it -> "the standby lacks " + it + ": see that 'braid mirror run' is running");
         });
+    await(() -> uncheckedOf(messages));
     await(
         () ->
             groupAtWorkOn(messages)
                 .map(it -> "group " + it.name() + " is behind or stuck: stop its workers"));
+  }
+
+  /** A watermark may be from before a rollback. The copiers' progress goes back with its log. */
+  private Optional<String> uncheckedOf(List<Span> messages) {
+    source = source.refreshed();
+    Survey copies = Survey.of(standby);
+    Survey survey = Survey.of(source);
+    RollbackCheck.requireNoneShown(copies, survey);
+    return survey.progressOf(copiers.id()).ahead(messages).stream()
+        .filter(it -> !survey.isRetired(it.lane()))
+        .findFirst()
+        .map(it -> "no copier has passed " + it + ": see that 'braid mirror run' is running");
   }
 
   private Optional<GroupInfo> groupAtWorkOn(List<Span> messages) {

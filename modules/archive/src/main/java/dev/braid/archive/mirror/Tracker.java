@@ -1,5 +1,6 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.archive.write.Fingerprint;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneState;
@@ -59,7 +60,7 @@ final class Tracker {
     samples.add(copies);
     Survey first = Survey.of(source);
     source = source.refreshed();
-    requireNoRollback(copies, first);
+    RollbackCheck.requireNoneShown(copies, first);
     boolean parks = source.groups().stream().anyMatch(it -> it.deadLetters().isPresent());
     Survey second = parks ? Survey.of(source) : first;
 
@@ -89,22 +90,6 @@ final class Tracker {
         && copies.silent().isEmpty()
         && first.silent().isEmpty()
         && lanes.size() == copies.lanes().size();
-  }
-
-  /** The standby takes whatever comes below its watermarks for repeats. */
-  private static void requireNoRollback(Survey copies, Survey originals) {
-    for (LogState log : copies.answers().values()) {
-      for (LogState.Copied copied : log.copied()) {
-        LaneState original = originals.lanes().get(copied.source());
-        if (original != null && original.end() < copied.offset()) {
-          throw new IllegalStateException(
-              "lane "
-                  + copied.source()
-                  + " of the source has lost messages that the standby has."
-                  + " Read those there, and then replace the standby");
-        }
-      }
-    }
   }
 
   private Optional<GroupInfo> followerOf(GroupInfo group) {
@@ -179,6 +164,7 @@ final class Tracker {
           since.put(copied.source(), retiredAt.getOrDefault(copied.source(), now));
           if (now - since.get(copied.source()) > REMEMBER_RETIRED.toNanos()) {
             writes.add(new StandbyWrite.Retired(Ids.of(0, log), copied.source()));
+            writes.add(new StandbyWrite.Retired(Ids.of(0, log), Fingerprint.ROW + copied.source()));
           }
         }
       }

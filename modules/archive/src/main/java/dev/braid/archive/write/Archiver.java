@@ -21,13 +21,14 @@ public final class Archiver {
 
   /** Runs until it is told to stop. It throws if it cannot start, or if no retry could help. */
   public static void run(Braid braid, Archive archive, CompletableFuture<Void> stop) {
+    RollbackWatch rollbacks = new RollbackWatch();
     Retries.run(
         "archiving " + archive.topic(),
         stop,
         Archiver::mayPass,
         started -> {
           try (Attempt attempt =
-              new Attempt(braid, archive, Opening.open(braid.admin(), archive))) {
+              new Attempt(braid, archive, Opening.open(braid.admin(), archive), rollbacks)) {
             started.run();
             LOG.info("archiving {} to {}", archive.topic(), archive);
             attempt.runUntil(stop);

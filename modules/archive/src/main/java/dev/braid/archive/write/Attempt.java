@@ -49,17 +49,20 @@ final class Attempt implements AutoCloseable {
   private final Identity identity;
   private final Producer receipts;
   private final Indexer indexer;
+  private final RollbackWatch rollbacks;
   private final List<Copier> copiers;
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
   private CompletableFuture<?> indexing = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> observing = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> watching = CompletableFuture.completedFuture(null);
   private long observeAt = System.nanoTime();
   private volatile Optional<Observation> observed = Optional.empty();
 
-  Attempt(Braid braid, Archive archive, Identity identity) {
+  Attempt(Braid braid, Archive archive, Identity identity, RollbackWatch rollbacks) {
     ArchiveNames names = ArchiveNames.of(archive.topic(), identity.id());
     this.archive = archive;
     this.identity = identity;
+    this.rollbacks = rollbacks;
     this.admin = braid.admin();
     this.indexer = new Indexer(archive, Index.MOST_MANIFESTS);
     this.receipts = braid.producer(names.receipts());
@@ -81,6 +84,7 @@ final class Attempt implements AutoCloseable {
     var _ = ended.whenComplete((_, _) -> LockSupport.unpark(waiting));
     while (!ended.isDone()) {
       send(new byte[0]); // The keeper saves the groups' progress even when nothing is copied.
+      watch();
       if (!ended.isDone()) {
         LockSupport.parkNanos(TICK.toNanos());
       }
@@ -91,8 +95,28 @@ final class Attempt implements AutoCloseable {
 
   private Runnable upload(List<SlicePages> batch) {
     List<Integer> groups = batch.stream().map(SlicePages::group).distinct().toList();
-    byte[] receipt = Receipt.PACKED.pack(new Receipt(groups, DataObject.write(archive, batch)));
-    return () -> send(receipt);
+    DataObject object = DataObject.write(archive, batch);
+    return () -> {
+      if (rollbacks.findsBefore(batch, admin)) {
+        send(Receipt.PACKED.pack(Receipt.ROLLED_BACK));
+        throw Repeats.rolledBack(archive);
+      }
+      send(Receipt.PACKED.pack(new Receipt(groups, object)));
+    };
+  }
+
+  private void watch() {
+    if (watching.isDone()) {
+      Runnable turn =
+          () -> {
+            if (rollbacks.findsInTurn(admin)) {
+              send(Receipt.PACKED.pack(Receipt.ROLLED_BACK));
+            }
+          };
+      watching =
+          CompletableFuture.runAsync(turn, background)
+              .exceptionally(failure -> warn("an archived message cannot be compared", failure));
+    }
   }
 
   private void send(byte[] receipt) {

@@ -87,6 +87,9 @@ final class Keeper implements PageSink {
 
   /** A copier may have been given a copy of the bucket. */
   private DataObject verified(Receipt receipt) {
+    if (receipt.equals(Receipt.ROLLED_BACK)) {
+      throw Repeats.rolledBack(archive);
+    }
     receipt.groups().forEach(group -> requireGroup(group, last.start().copiersGroup()));
     archive.require(receipt.object());
     return receipt.object();
@@ -105,7 +108,9 @@ final class Keeper implements PageSink {
   private Manifest next(List<DataObject> objects, Optional<Observation> observation) {
     Offsets archived = Offsets.of(last.archived());
     List<DataObject> listed = new ArrayList<>();
+    List<DataObject> repeated = new ArrayList<>();
     for (DataObject object : objects) {
+      repeated.add(object.withSpans(archived.passed(object.spans())));
       List<Span> fresh = new ArrayList<>();
       for (Span span : object.spans()) {
         if (follows(archived, span)) {
@@ -115,6 +120,7 @@ final class Keeper implements PageSink {
       }
       listed.add(object.withSpans(fresh));
     }
+    repeated.forEach(new Repeats(archive, last, listed)::require);
     long number = last.number() + 1;
     TopicState topic =
         observation.map(it -> it.update(last.topic(), archived, number)).orElse(last.topic());
