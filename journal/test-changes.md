@@ -1236,3 +1236,6 @@ It now starts afresh, at most ten times. That happens only before the rollback, 
 
 It lost its mark, and its rollback moved into a method that the archive's test shares. Its three cases keep their steps, and three were added, in two of which the frozen copier wakes.
 A switch that fails must now also name the rollback and leave the source unfenced, and the copier must end with that error. Nobody else has read this change yet.
+## `RolledBackDeadLettersTest.whatIsSavedAfterTheRollbackIsReplayed`
+
+It lost its mark, and its steps moved into methods that new tests share. Its load and timing are as they were. It gained a case, and asserts the order and the count too.

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.ParkedSubKey.State;
 import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.TopicSettings;
@@ -22,29 +24,103 @@ import dev.braid.sim.cluster.SimWorker;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log loses its count of a sub-key's dead letters with two disks, and their topic keeps them. */
 class RolledBackDeadLettersTest {
+  private static final List<Integer> ROLLED_BACK = List.of(1, 2, 3);
+  private static final List<Integer> INTACT = List.of(5, 6);
+
   private final SimCluster cluster = SimCluster.launch(World.scripted(), 6, 1, Tuning.DEFAULT);
   private final SimAdmin admin = cluster.admin();
   private final List<MessageId> handled = new ArrayList<>();
+  private SimGroup group;
+  private List<SimWorker> workers;
 
   @ParameterizedTest(name = "{0} were parked after the snapshots")
-  @ValueSource(ints = {0, 3})
-  @KnownBug(value = "dead-letters-after-a-rollback", cases = "3")
+  @ValueSource(ints = {0, 3, 8})
   void whatIsSavedAfterTheRollbackIsReplayed(int forgotten) {
+    assertThatLaterMessagesAreReplayed(forgotten, () -> {});
+  }
+
+  @ParameterizedTest(name = "{0} were parked after the snapshots")
+  @ValueSource(ints = {3, 8})
+  void soItIsOnceTheLettersLaneHasForgottenTheirNumbers(int forgotten) {
+    assertThatLaterMessagesAreReplayed(forgotten, () -> cluster.world().runFor(400 * SECOND));
+  }
+
+  @Test
+  void soItIsOnceTheLettersLaneHasMoved() {
+    assertThatLaterMessagesAreReplayed(3, () -> moveTo("dead", ROLLED_BACK));
+  }
+
+  @Test
+  void soItIsIfOnlyTheLettersLogWentBack() {
+    parkAndGoBack(INTACT, ROLLED_BACK, 3);
+    List<Sent> later = park(5);
+
+    assertThatAReleaseEndsWith(later);
+    assertThat(handled).hasSize(1 + 3 + 5);
+  }
+
+  /** The last true letter is of the lane's parent, so nothing says where to read on. */
+  @Test
+  void aReplayThatCannotReadTheLaneStopsWithAnErrorUntilASeek() {
+    parkTheFirst(INTACT, INTACT);
+    LaneInfo lane = moveTo("orders", ROLLED_BACK);
+    goBackOver(3);
+    List<Sent> later = park(5);
+
+    release(lane);
+    cluster.await(
+        "it is parked again",
+        () -> cursorOf(lane).parked().stream().allMatch(it -> it.state() == State.PARKED));
+
+    assertThat(handled).hasSize(1);
+    assertThat(cursorOf(lane).parked().getFirst().error()).startsWith("dead letter 1 is no longer");
+
+    admin.call(
+        new Operation.SeekGroup("orders", "ledger", GroupSettings.BEGINNING), Result.Done.class);
+    group.startAfresh();
+    cluster.await("all is handled", () -> later.stream().allMatch(it -> handled.contains(it.id())));
+  }
+
+  @Test
+  @KnownBug("dead-letters-after-a-rollback")
+  void soItIsIfTheMessagesLaneMovesBeforeTheRelease() {
+    parkAndGoBack(ROLLED_BACK, INTACT, 3);
+    List<Sent> later = park(5);
+    moveTo("orders", INTACT);
+    cluster.world().runFor(10 * SECOND);
+
+    assertThatAReleaseEndsWith(later);
+  }
+
+  private void assertThatLaterMessagesAreReplayed(int forgotten, Runnable afterTheRollback) {
+    parkAndGoBack(ROLLED_BACK, INTACT, forgotten);
+    afterTheRollback.run();
+
+    assertThatAReleaseEndsWith(park(5));
+    assertThat(handled).hasSize(1 + 5);
+  }
+
+  private void parkAndGoBack(List<Integer> ofMessages, List<Integer> ofLetters, int forgotten) {
+    parkTheFirst(ofMessages, ofLetters);
+    goBackOver(forgotten);
+  }
+
+  private void parkTheFirst(List<Integer> ofMessages, List<Integer> ofLetters) {
     cluster.awaitWhole();
     admin.createTopic("orders", 1, TopicSettings.DEFAULT.withSplitting(false));
-    SimGroup group = cluster.group("orders", "ledger");
+    group = cluster.group("orders", "ledger");
     admin.call(new Operation.SetDeadLetters("orders", "ledger", "dead", 2), Result.Done.class);
-    LaneInfo lane = moveTo("orders", nodes -> nodes.containsAll(List.of(1, 2, 3)));
-    moveTo("dead", nodes -> nodes.containsAll(List.of(5, 6)));
+    LaneInfo lane = moveTo("orders", ofMessages);
+    moveTo("dead", ofLetters);
     group.startAfresh(); // The checker does not know that the forgotten ones may be lost.
-    List<SimWorker> workers = Stream.generate(() -> cluster.worker(group)).limit(3).toList();
+    workers = Stream.generate(() -> cluster.worker(group)).limit(3).toList();
     workers.forEach(it -> it.accepting(delivery -> delivery.message().subKey().isEmpty()));
     workers.forEach(it -> it.throwing(_ -> new PoisonMessageException("bad")));
     SimProducer first = cluster.producer("orders");
@@ -54,22 +130,32 @@ class RolledBackDeadLettersTest {
       cluster.world().runFor(SECOND / 10);
     }
     assertThat(cursorOf(lane).parked()).hasSize(1);
+  }
+
+  private void goBackOver(int forgotten) {
     Rollback rollback = new Rollback(cluster);
     park(forgotten);
     rollback.goBack();
     cluster.awaitWhole();
+  }
 
-    List<Sent> later = park(5);
+  private void assertThatAReleaseEndsWith(List<Sent> later) {
+    LaneInfo lane = admin.openLanes("orders").getFirst();
     assertThat(later).allMatch(Sent::isSaved);
+    release(lane);
+    cluster.await("the replay has ended", () -> cursorOf(lane).parked().isEmpty());
+
+    assertThat(cluster.readAll()).containsAll(later);
+    assertThat(later).allMatch(it -> handled.contains(it.id()));
+    assertThat(handled).containsSubsequence(later.stream().map(Sent::id).toList());
+  }
+
+  private void release(LaneInfo lane) {
     workers.forEach(it -> it.accepting(delivery -> handled.add(delivery.id())));
     NodeReport.OfCursor cursor = cursorOf(lane);
     admin.call(
         new Operation.ReleaseSubKey(lane.id(), cursor.group(), cursor.parked().getFirst().id(), 0),
         Result.Done.class);
-    cluster.await("the replay has ended", () -> cursorOf(lane).parked().isEmpty());
-
-    assertThat(cluster.readAll()).containsAll(later);
-    assertThat(later).allMatch(it -> handled.contains(it.id()));
   }
 
   private List<Sent> park(int count) {
@@ -79,11 +165,11 @@ class RolledBackDeadLettersTest {
     return sends;
   }
 
-  private LaneInfo moveTo(String topic, Predicate<List<Integer>> voters) {
+  private LaneInfo moveTo(String topic, List<Integer> voters) {
     int log =
         admin.view().logs().stream()
             .skip(1)
-            .filter(it -> voters.test(it.voters().stream().map(ReplicaId::node).toList()))
+            .filter(it -> it.voters().stream().map(ReplicaId::node).toList().containsAll(voters))
             .findFirst()
             .orElseThrow()
             .id();

@@ -19,7 +19,8 @@ import java.util.function.Consumer;
 
 /**
  * Finds one parked sub-key's dead letters by their numbers, scanning the dead-letter topic's lanes
- * from the oldest. It passes over second copies, and never over a gap.
+ * from the oldest. It passes over second copies, and never over a gap. After a rollback it may go
+ * on with the {@link Originals}.
  */
 final class DeadLetterReader {
   private static final long PAUSE_NANOS = Clock.SECOND;
@@ -30,6 +31,7 @@ final class DeadLetterReader {
   private final LeaderContext context;
   private final GroupLane groupLane;
   private final DeadLetterTopics topics;
+  private final Originals originals;
 
   // What is left of this scan.
   private final ArrayDeque<LaneInfo> lanes = new ArrayDeque<>();
@@ -43,6 +45,7 @@ final class DeadLetterReader {
     this.context = context;
     this.groupLane = groupLane;
     this.topics = topics;
+    this.originals = new Originals(groupLane);
     this.retryAt = context.nanos();
   }
 
@@ -58,6 +61,9 @@ final class DeadLetterReader {
   void seek(ParkedSubKey parked, long number, Consumer<Page> found) {
     if (busy || context.nanos() < retryAt) {
       return;
+    } else if (originals.standInFor(parked, number)) {
+      readOriginals(parked, number, found);
+      return;
     } else if (lanes.isEmpty()) {
       lanes.addAll(groupLane.deadLetterLanesOf(parked));
       offset = 0;
@@ -70,6 +76,23 @@ final class DeadLetterReader {
     }
   }
 
+  /** One page for each call, since a read from memory calls back at once. */
+  private void readOriginals(ParkedSubKey parked, long number, Consumer<Page> found) {
+    busy = true;
+    originals.read(
+        parked,
+        number,
+        read -> {
+          busy = false;
+          if (read.isEmpty() || context.isOver()) {
+            retryAt = context.nanos() + PAUSE_NANOS;
+          } else if (!read.get().isEmpty()) {
+            fruitlessScans = 0;
+            found.accept(DeadLetterRecord.pageOf(read.get()));
+          }
+        });
+  }
+
   private void onRead(ParkedSubKey parked, long number, Result result, Consumer<Page> found) {
     busy = false;
     if (!(result instanceof Result.Messages(Page page))) {
@@ -79,13 +102,16 @@ final class DeadLetterReader {
     }
     List<Item> letters = new ArrayList<>();
     offset = page.to();
-    for (Item item : DeadLetterRecord.itemsOf(page)) {
+    List<Item> items = DeadLetterRecord.itemsOf(page);
+    originals.onScanned(parked, page, items);
+    for (Item item : items) {
       if (item.id().equals(new MessageId(parked.id(), number + letters.size()))) {
         if (item.id().counter() == parked.letters()) {
           offset = item.offset(); // It is stored, but has yet to be counted.
           break;
+        } else if (!originals.disowns(parked, item)) {
+          unwrap(item).ifPresent(letters::add);
         }
-        unwrap(item).ifPresent(letters::add);
       }
     }
     if (!letters.isEmpty()) {

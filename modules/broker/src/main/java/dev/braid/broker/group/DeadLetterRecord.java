@@ -12,6 +12,7 @@ import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.SubKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A message's form in a dead-letter topic: its own key, sub-key, headers and value, under a new ID
@@ -44,6 +45,24 @@ final class DeadLetterRecord {
 
   /** What all of one sub-key's dead letters from one lane have in common. */
   record Origin(String topic, String group, long lane, String error) {}
+
+  /** Where and when a dead letter's message was stored. */
+  record Place(long lane, long offset, long logTimeMillis) {}
+
+  /** The headers that precede the salt, of which there are {@code count}. */
+  private record Added(int count, int era, List<String> values) {
+    String get(String name) {
+      return values.get(HEADERS.indexOf(name));
+    }
+
+    long number(String name) {
+      return Long.parseLong(get(name));
+    }
+
+    long logTimeMillis() {
+      return Era.logMillis(era, number("time"));
+    }
+  }
 
   private DeadLetterRecord() {}
 
@@ -97,22 +116,39 @@ final class DeadLetterRecord {
     ByteReader in = atKey(letter.record);
     byte[] key = in.bytes();
     byte[] subKey = in.bytes();
-    long headers = in.varint() - HEADERS.size();
-    int era = 0;
-    if (new ByteReader(letter.record, in.at(), in.remaining()).string().equals(ERA)) {
-      era = Integer.parseInt(header(letter, in, ERA));
-      headers--;
-    }
-    List<String> values = HEADERS.stream().map(name -> header(letter, in, PREFIX + name)).toList();
-    MessageId id = MessageId.parse(values.get(0));
+    long headers = in.varint();
+    Added added = readAdded(letter, in);
+    headers -= added.count;
+    MessageId id = MessageId.parse(added.get("id"));
     long salt = Records.NO_SALT;
     if (id.fingerprint() != 0) {
       salt = Long.parseLong(header(letter, in, SALT));
       headers--;
     }
     ByteWriter out = start(id, salt).bytes(key).bytes(subKey).varint(headers);
-    long logTimeMillis = Era.logMillis(era, Long.parseLong(values.get(1)));
-    return new Item(letter.id().counter(), logTimeMillis, finish(out, letter.record, in));
+    return new Item(letter.id().counter(), added.logTimeMillis(), finish(out, letter.record, in));
+  }
+
+  /** Empty if the record only has a dead letter's ID. */
+  static Optional<Place> placeOf(Item letter) {
+    try {
+      ByteReader in = atKey(letter.record);
+      in.bytes();
+      in.bytes();
+      in.varint();
+      Added added = readAdded(letter, in);
+      return Optional.of(
+          new Place(added.number("lane"), added.number("offset"), added.logTimeMillis()));
+    } catch (MalformedException | IllegalArgumentException forged) {
+      return Optional.empty();
+    }
+  }
+
+  private static Added readAdded(Item letter, ByteReader in) {
+    boolean hasEra = new ByteReader(letter.record, in.at(), in.remaining()).string().equals(ERA);
+    int era = hasEra ? Integer.parseInt(header(letter, in, ERA)) : 0;
+    List<String> values = HEADERS.stream().map(name -> header(letter, in, PREFIX + name)).toList();
+    return new Added(values.size() + (hasEra ? 1 : 0), era, values);
   }
 
   private static String header(Item letter, ByteReader in, String name) {
