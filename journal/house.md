@@ -119,3 +119,6 @@ All 98, which leaves out Pulsar's, ran once on 46dc4f5d with the handshakes off 
 | `LostNewsIT` | one case gave up | Its set-up had put no message in an intact log |
 
 `DearRequestsIT`, `IdleGroupIT` and `CheckpointGrowthIT` passed, so their earlier failures still have no cause.
+
+CI's own slow classes ran on 29a4b87d at a load of about 190, and all passed but `GrpcCrowdIT`. Its thousand workers handled 14,144 of 75,025 messages in the 90 s allowed, and 26,940 in a second run with under two cores.
+With priority on four cores, that case took 34 s, and 36 s on 46dc4f5d. So it needs its cores. Why it falls so far behind without them was not traced.
