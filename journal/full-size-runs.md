@@ -139,3 +139,18 @@ None of this was built. First give a dial a cost at both ends in `sim crowd`, an
 - Keep one budget of dials for all the producers of a process.
 - Let a node that is short of CPU put off new clients' handshakes.
 - Raise the clamp on delays, so that the slowest log stands out when all are slow.
+
+## The run with dials in turns
+
+### The change
+All of it is off without TLS, so the simulator does not cover it.
+
+- **Dials that a producer can do without take turns** (`DialTurns`), which all the clients of a loop share. They are the dials to a slow leader, and to a better relay.
+  The gap is what the last handshake waited, up to 250 ms; and for one node, 20 times what its own last waited, up to 2 s.
+- **A doubted relay has 3 s to answer, and not 1,** unless TCP itself has not connected. Sends go by other relays meanwhile.
+- **`ready()` waits for half of the connections,** for 10 s at most. The benchmark waits for it, so most first handshakes now come before the load.
+
+### The question
+Written before the machines were borrowed. With these, does the sale on 300 brokers with TLS end with no failed send, and no write over 5 s? If none fails, do the hard cases recover?
+
+Eighteen brokers did not show the fault, so they cannot show its end. We expect 430 core-hours. If the sale is no better, we run it without TLS on the same machines, in place of the hard cases.

@@ -62,7 +62,8 @@ public interface Producer extends AutoCloseable {
   /**
    * Completes once the producer has its map, or fails with a {@link BraidException}. Sends need not
    * wait for it. If it fails because no node answered within the deadline, the producer goes on
-   * trying; after any other failure it has stopped.
+   * trying; after any other failure it has stopped. With TLS it also waits, for 10 seconds at most,
+   * until half of its connections are open.
    */
   CompletableFuture<Void> ready();
 

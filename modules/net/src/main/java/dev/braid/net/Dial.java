@@ -11,12 +11,28 @@ final class Dial {
 
   Optional<String> failure = Optional.empty();
 
+  /** Whether a handshake is queued, under way or done. The dialling thread writes it too. */
+  volatile boolean isCostly;
+
+  /** How long TCP took to connect for a handshake. Negative until it has. */
+  volatile long connectNanos = -1;
+
+  /** Run at the first frame, or at a close before that. Null afterwards, and without TLS. */
+  Runnable onSettled;
+
   /** Null unless a handshake of TLS is still to end. */
   private CompletableFuture<Boolean> handshake;
 
   CompletableFuture<Boolean> beginHandshake() {
     handshake = new CompletableFuture<>();
     return handshake;
+  }
+
+  void settle() {
+    if (onSettled != null) {
+      onSettled.run();
+      onSettled = null;
+    }
   }
 
   /** False if none was under way. */

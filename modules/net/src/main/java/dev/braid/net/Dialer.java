@@ -43,6 +43,7 @@ final class Dialer implements Network {
   private final Bootstrap sockets;
   private final Optional<Tls> tls;
   private final Map<Address, HandshakeLimiter> limiters = new HashMap<>();
+  private final DialTurns turns = new DialTurns();
   private OptionalInt machineNumber = OptionalInt.empty();
 
   Dialer(NettyLoop loop, Optional<Tls> tls, Consumer<Error> onError) {
@@ -75,6 +76,10 @@ final class Dialer implements Network {
 
   private void dial(Address address, List<InetAddress> found, NettyConnection connection) {
     if (tls.isPresent()) {
+      Dial dial = connection.dial;
+      long began = loop.nanos();
+      dial.isCostly = true;
+      dial.onSettled = () -> turns.onSettled(address, dial.connectNanos, loop.nanos() - began);
       CompletableFuture<Boolean> shaken = connection.awaitHandshake();
       limiters
           .computeIfAbsent(address, unused -> new HandshakeLimiter(loop::later))
@@ -113,12 +118,18 @@ final class Dialer implements Network {
     Handshake handshake =
         new Handshake(
             tls.get(), address, loop, connection, why -> report(address, connection, why));
+    long began = System.nanoTime();
+    connection.dial.isCostly = false;
     Future<Channel> opened =
         open(
             address,
             found,
             connection,
-            socket -> socket.pipeline().addLast(handshake).addFirst(tls.get().dial(address)));
+            socket -> {
+              connection.dial.connectNanos = System.nanoTime() - began;
+              connection.dial.isCostly = true;
+              socket.pipeline().addLast(handshake).addFirst(tls.get().dial(address));
+            });
     shaken.thenAcceptAsync(
         inTime -> {
           if (inTime) {
@@ -146,6 +157,16 @@ final class Dialer implements Network {
             loop.later(() -> fail(address, connection, done.cause()));
           }
         });
+  }
+
+  @Override
+  public boolean shakesHands() {
+    return tls.isPresent();
+  }
+
+  @Override
+  public boolean takeTurnToDial(Address address) {
+    return tls.isEmpty() || turns.take(address, loop.nanos());
   }
 
   @Override

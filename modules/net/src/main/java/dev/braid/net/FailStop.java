@@ -109,6 +109,16 @@ public final class FailStop implements Loop, Network {
   }
 
   @Override
+  public boolean shakesHands() {
+    return shared.network().shakesHands();
+  }
+
+  @Override
+  public boolean takeTurnToDial(Address address) {
+    return shared.network().takeTurnToDial(address);
+  }
+
+  @Override
   public OptionalInt machineNumber() {
     return shared.network().machineNumber();
   }

@@ -17,6 +17,7 @@ public final class FakeHost implements Loop, Connection {
   public final List<Connection.Listener> dialled = new ArrayList<>();
   public final Host host = new Host(this, this::dial, new Random(1));
   public long now = 1;
+  public boolean costly;
 
   /** Runs whenever the clock is read, and may throw. */
   public Runnable onClockRead = () -> {};
@@ -67,6 +68,11 @@ public final class FakeHost implements Loop, Connection {
 
   @Override
   public void expedite() {}
+
+  @Override
+  public boolean isCostlyToReplace() {
+    return costly;
+  }
 
   @Override
   public void close() {}

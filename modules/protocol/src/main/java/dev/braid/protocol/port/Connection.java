@@ -59,6 +59,11 @@ public interface Connection {
     return 0;
   }
 
+  /** Whether it was dialled with TLS, and is not waiting for the other end's TCP to answer. */
+  default boolean isCostlyToReplace() {
+    return false;
+  }
+
   /** Why a connection that was dialled could not be made, once that is known. */
   default Optional<String> dialFailure() {
     return Optional.empty();

@@ -72,6 +72,30 @@ class TlsNetworkTest {
   }
 
   @Test
+  void aNodeThatKeptAHandshakeWaitingIsDialledInTurns() throws Exception {
+    try (ServerSocket mute = new ServerSocket(0)) {
+      Address address = new Address("127.0.0.1", mute.getLocalPort());
+      long began = System.nanoTime();
+      var dialled =
+          CompletableFuture.supplyAsync(() -> dial(address, 1, (_, _) -> {}), client.loop());
+      try (Socket socket = mute.accept()) {
+        assertThat(socket.getInputStream().read()).isNotNegative();
+        assertThat(dialled.get().isCostlyToReplace()).isTrue();
+        Thread.sleep(200 + 3 * (System.nanoTime() - began) / 1_000_000);
+      }
+      closed.take();
+      var turns =
+          CompletableFuture.supplyAsync(
+              () ->
+                  List.of(
+                      client.network().takeTurnToDial(address),
+                      client.network().takeTurnToDial(address)),
+              client.loop());
+      assertThat(turns.get()).containsExactly(true, false);
+    }
+  }
+
+  @Test
   void handshakesBeginAFewAtATimeTheNewestFirstAndNeverOnceGivenUp() throws Exception {
     try (ServerSocket mute = new ServerSocket(0, 200)) {
       Address address = new Address("127.0.0.1", mute.getLocalPort());

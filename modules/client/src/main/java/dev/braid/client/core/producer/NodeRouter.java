@@ -158,10 +158,11 @@ final class NodeRouter {
   private void moveHomeTo(int node, int wantedFor, TokenBucket dials) {
     Home home = homeFor(node);
     long now = host.loop().nanos();
-    Link link =
-        home.node != node && home.successor == Ids.NO_NODE && dials.hasToken(now)
-            ? links.to(node)
-            : null;
+    if (home.node == node || home.successor != Ids.NO_NODE || !dials.hasToken(now)) {
+      return;
+    }
+    boolean givesBack = wantedFor == Ids.NO_NODE && now < home.borrowedUntil;
+    Link link = givesBack ? links.to(node) : links.inTurnTo(node);
     if (link != null && dials.take(now)) {
       home.successor = node;
       home.successorFor = wantedFor;
@@ -403,12 +404,21 @@ final class NodeRouter {
   }
 
   private void expectAnswer(Link link) {
-    long askedAt = host.loop().nanos();
+    expectAnswer(link, host.loop().nanos());
+  }
+
+  /** Sends go by other relays meanwhile, and another handshake would only join the same queue. */
+  private void expectAnswer(Link link, long askedAt) {
     host.loop()
         .schedule(
             ANSWER_NANOS,
             () -> {
-              if (link.heardAt() <= askedAt) {
+              if (link.heardAt() > askedAt) {
+                return;
+              } else if (link.isCostlyToReplace()
+                  && host.loop().nanos() - askedAt < Link.DEAD_NANOS) {
+                expectAnswer(link, askedAt);
+              } else {
                 link.abandon();
               }
             });

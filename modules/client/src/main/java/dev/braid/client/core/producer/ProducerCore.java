@@ -182,6 +182,10 @@ public final class ProducerCore implements Link.Listener {
     return transmitter.pacer.pacesKeyOf(send);
   }
 
+  public boolean isShakingHands() {
+    return links.isShakingHands();
+  }
+
   public int connections() {
     return links.openCount();
   }
