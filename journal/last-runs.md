@@ -40,8 +40,15 @@ CPU is seconds per million messages, for brokers and clients. *Stolen* is the sh
 | C | a3c73678 | `failover-at-peak` | 503 | 52.5 | 35 | 0 | 879 | 42.1, 42.0 | 562 | 2 | 0.1% |
 | C | a3c73678 | `bulk` at 750,000 | 501 | 770 | | | 935 | 5.1, 11.2 | 582 | 0 | 0.4% |
 | C | a3c73678 | `bulk` at 1,000,000 | 501 | never | | | never | 3.2, 9.5 | 593 | 1 | 0.0% |
+| D | 9e969975 | `flash-sale`, TLS | 501 | 379 | 1,688 | 20 | 4,950 | 38.7, 46.9 | 601 | 2 | 6.3% |
+| D | Kafka | `bulk` at 1,000,000 | 501 | 57.9 | | | 76 | 8.0, 12.2 | 1,414 | | 2.3% |
+| D | Kafka | `bulk` at 1,500,000 | 501 | 1,163 | | | 1,425 | 4.2, 8.9 | 1,416 | | 8.3% |
+| D | 9e969975 | `real-ledger`, TLS | 501 | 6,980 | 14,352 | 20 | 18,699 | 39.0, 47.4 | 605 | 18 | 9.2% |
+| D | 9e969975 | `stale-producers` | 501 | 471 | 457 | 18 | 2,227 | 67.8, 66.2 | 558 | 1 | 5.6% |
+| D | 9e969975 | `slow-ledger` | 501 | 252 | 330 | 17 | 1,739 | 74.4, 110 | 563 | 24 | 0.2% |
 
 Sends failed in 5e4459dc's first `bulk` (42,343 of 15 million), and at 1,000,000 a second (1,959,265 of 30 million).
+D's host was crowded. Counting only the timed seconds, it stole 12%, 2.4%, 22%, 14% and 11% in the first five runs. Kafka's runs were safe too.
 
 ## Targets
 
@@ -55,6 +62,12 @@ Sends failed in 5e4459dc's first `bulk` (42,343 of 15 million), and at 1,000,000
 | … the keys of a killed leader; of a frozen one | under 0.5 s; under 1.5 s | a worst second of 0.3; of 0.94 | met |
 | … beside the best peer | half its worst second and CPU | 56 ms and 84, against 5,046 and 129 | the first only |
 | `bulk`: the ceiling under 50 ms | 2 million a second | 500,000, and not 750,000 | missed |
+| … beside the best peer | twice its ceiling | Kafka carried a million, at 58 ms | missed: Kafka wins |
+| `slow-ledger` | under 50 ms; recovered in 5 s | 252; 17 | missed |
+| `real-ledger`; `stale-producers` | under 50 ms | 6,980; 471 | missed on a crowded host, and not run on a calm one |
+| `flash-sale` with TLS | under 50 ms | 379 on a crowded host | missed |
+
+There was no time for `split-storm`, `gray-failures`, `slow-drain`, `oversized-sale`, `steady`, the sale on 16 cores, Pulsar's `bulk`, or the archive and the mirror beside a sale.
 
 ## What the traces blame
 

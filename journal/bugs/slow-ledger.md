@@ -7,8 +7,8 @@
 ## How it showed
 
 A write waited 6.5 s with no fault, and other keys 473 ms.
-In [one run on a calm host](../quiet-runs.md), at 99092d97, the longest write took 2.7 s. Other keys missed 50 ms in 23 seconds, at 469 in the worst. A message cost 196 µs of CPU.
-Their slow messages waited mostly in producers, and for the leader to read them.
+In [one run on a calm host](../last-runs.md), at 9e969975, the longest write took 1.7 s. Other keys missed 50 ms in 12 seconds, at 252 in the worst. A message cost 184 µs of CPU.
+Their slow messages waited mostly for the leader to read them.
 
 ## Cause
 
