@@ -87,7 +87,34 @@ Written before the machines were borrowed. With TLS, does the final data path ke
 We expect 500 core-hours: 144 to start, 100 for the sale, 45 for the skeleton, 110 for the hard cases, and the rest for fetching and slack.
 
 ### The answer
-**No. Both workloads were safe, and every aim of time was missed, most by more than in the first run.** [scale.md](../docs/scale.md#on-300-brokers) has each aim beside its measurement.
+**No. Both workloads were safe, and every aim of time was missed, most by more than in the first run.**
+
+| | the aim | **f3377538, with TLS** | skeleton | 87d2dddb, without TLS | skeleton |
+| --- | --- | --- | --- | --- | --- |
+| safe | yes | **yes** | | yes | |
+| failed sends; map fetches | 0; 0 | **318; 0** | | 0; 0 | |
+| longest write | 5 s | **60 s, and failed** | | 9.8 s | |
+| other keys' median, to acknowledgement | | **47 ms** | 24 | 38 | 25 |
+| their p99 in a typical second | 1.25 times the skeleton's | **338 ms**; 171 in the last 15 s | 49 | 102 | 60 |
+| in the worst second | 1.5 times the skeleton's | **15,008 ms** | 54 | 1,647 | 70 |
+| the same, for the sale's lane-mates | | **664 ms** | | 1,647 | |
+| the hot key's p99 | 150 ms | **328 ms** | 48 | 232 | 48 |
+| packets a message, before the sale | 3.8 | **4.08** | 3.63 | 4.02 | 3.62 |
+| seals; sends redirected | 300; 1% | **1,081; 1.8%** | | 141; 0.33% | |
+| all brokers' CPU | | **242 cores** | | 169 | |
+| a broker's open files: median; most | | **3,782; 13,737** | | 2,882; 5,599 | |
+| a broker's memory: median; most | | **631 MiB; 995** | | 579; 972 | |
+
+`workloads/tallyway-hard-cases.yaml` ran once on the same machines, at f3377538, with TLS. 12,000 producers wake with old maps into three sales, and then a zone of 100 brokers is killed for 20 s.
+
+| | the aim | measured |
+| --- | --- | --- |
+| safe; map fetches | yes; 0 | yes; 0 |
+| failed sends | 0 | 3 of 194 million |
+| longest write | 5 s | 60 s, and failed |
+| other keys' p99: a typical second; the worst | | 12 s; 41 s |
+| most sends waiting | | 7.2 million. The last were answered within 9 s of the load's end |
+
 The sale, the skeleton and the hard cases ran once each, in that order, on the same 450 machines, from one kit of `bench/spread`. They cost 424 core-hours, of which 138 went in starting.
 
 We disturbed two of them slightly. We read the load machines' counters once, in the sale's measured second 13, and we fetched logs until about the skeleton's third measured second.
@@ -133,7 +160,7 @@ The first two break the rule that being late adds no load. The budgets were size
 - **That waiting for connections in `ready()` only hid half a second.** At this size it might have kept the first loop from starting. It would not have helped after the lost zone.
 
 ### What to try next
-None of this was built. First give a dial a cost at both ends in `sim crowd`, and see it fail. Then:
+[The next run](#the-run-with-dials-in-turns) has a form of the first two. The rest was not built. First give a dial a cost at both ends in `sim crowd`, and see it fail. Then:
 
 - Never give up a dial whose handshake waits on the producer's own machine, and wait longer after each dial in vain.
 - Keep one budget of dials for all the producers of a process.
@@ -154,3 +181,30 @@ All of it is off without TLS, so the simulator does not cover it.
 Written before the machines were borrowed. With these, does the sale on 300 brokers with TLS end with no failed send, and no write over 5 s? If none fails, do the hard cases recover?
 
 Eighteen brokers did not show the fault, so they cannot show its end. We expect 430 core-hours. If the sale is no better, we run it without TLS on the same machines, in place of the hard cases.
+
+### The answer
+**No send failed in either workload, and both were safe. But writes still waited far over 5 s in both.** [scale.md](../docs/scale.md#on-300-brokers) has each aim beside its measurement. We kept the change, as 68314ebd.
+The sale, the skeleton and the hard cases ran once each, in that order, and cost 462 core-hours. The skeleton lost 74 answers and pages.
+
+| | f3377538 | with the change |
+| --- | --- | --- |
+| the sale: failed sends; longest write | 318; 60 s | 0; 18.3 s |
+| other keys' p99: a typical second; the worst | 338 ms; 15 s | 99 ms; 332 ms |
+| most sends waiting; seconds until under 100,000 | 5.2 million; 64 | 3.2 million; 17 |
+| most open files on a broker | 13,737 | 5,956 |
+| the skeleton's typical p99 | 49 ms | 55 ms |
+| the hard cases: failed sends; longest write | 3; 60 s | 0; 44.5 s |
+| most sends waiting | 7.2 million | 3.6 million |
+
+The crowds at slow leaders are gone. But each column is one run, on its own machines, and the three parts of the change were not measured apart.
+
+### What is left
+- **The cold start is still slow,** though `ready()` now waits for handshakes. Only 583,000 sends a second were saved in the first two seconds, and 2.6 million then waited. Code that is not yet compiled is our guess, and was not traced.
+- **A lost zone leaves a backlog that clears slowly.** Before the kill about 100,000 sends waited. Thirty seconds after it, 1.6 million did, and the oldest was answered only when the load ended. We did not find why.
+- A lost relay is still replaced at once, out of turn. A node still takes every handshake that it is offered.
+
+### What it costs
+A frozen relay is replaced after 3 s, and not 1. A process whose handshakes are slow leaves slow relays at four a second. `ready()` takes 10 s if most of a producer's nodes are frozen.
+
+On one machine, with TLS, 6 brokers and 133 producers of 2 connections each, a leader was frozen for 9 s. The longest write was 2.7 s. Partial partitions were not run with the change.
+`CostlyDialsTest`, `DialTurnsTest` and `TlsNetworkTest` hold the turns and the 3 s. No test holds the wait in `ready()`.

@@ -10,17 +10,19 @@ On 300 brokers, 5e4459dc fell behind in its first second, and other keys' p99 re
 
 f3377538, with TLS, was safe but slower. Its cold start took a minute to clear, 318 sends failed, and other keys' typical p99 was 338 ms. In the hard cases it fell 7 million sends behind, and 3 failed.
 
+With dials in turns, no send failed, and the typical p99 was 99 ms. A write still waited 18 s in the cold start, and 44 s in the hard cases.
+
 ## Cause
 
-See [the collapse](../collapse.md), and [the later runs](../full-size-runs.md). With TLS, the likely cause is dials that lateness sets off. Each producer has a budget for them, but its machine and the node that it dials have none.
+See [the collapse](../collapse.md), and [the later runs](../full-size-runs.md). With TLS, lateness set off dials, each of which is a handshake. The causes of [what is left](../full-size-runs.md#the-run-with-dials-in-turns) have not been traced.
 
 ## Fix
 
-Budgets ended the collapse. Lane-mates' worst second is now 664 ms. Nothing has been done about the dials; the journal lists [what to try](../full-size-runs.md#what-to-try-next).
+Budgets ended the collapse. With TLS, the dials that producers can do without now [take turns](../full-size-runs.md#the-run-with-dials-in-turns), and slow leaders no longer draw crowds.
 
 ## Cost
 
-None yet.
+With TLS, a frozen relay is replaced after 3 s, and not 1. Sends go by other relays meanwhile.
 
 ## Test
 

@@ -15,6 +15,7 @@ import dev.braid.client.Braid;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.Worker;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.net.Tls;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
@@ -318,6 +319,22 @@ class AccessIT {
             });
       }
       assertThatThrownBy(worker.stopped()::join).hasMessageContaining("may not consume");
+    }
+  }
+
+  @Test
+  @KnownBug(value = "revoked-while-idle", sometimes = true)
+  void aProducerThatWasIdleIsToldOfItsRevocation() throws Exception {
+    ProducerOptions options = ProducerOptions.DEFAULT.withDeadline(Duration.ofSeconds(10));
+    try (Braid byToken = cluster.connect(checkout);
+        Producer producer = byToken.producer("pay", options)) {
+      producer.send(MESSAGE).join();
+      Path next = authority.rules().resolveSibling("next");
+      Files.writeString(
+          next, Files.readString(authority.rules()).replaceAll("token checkout.*", ""));
+      Files.move(next, authority.rules(), ATOMIC_MOVE);
+      Thread.sleep(4_000); // Each node reads the rules once a second.
+      assertThatThrownBy(producer.send(MESSAGE)::join).hasMessageContaining("token");
     }
   }
 
