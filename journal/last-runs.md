@@ -5,7 +5,7 @@
 ## Method
 
 The workloads are unchanged but for `bulk`'s higher rates, and the settings are the defaults. Each letter is a fresh VM of 32 cores, which brokers and clients share. The runs of one VM are listed in their order.
-Each commit ran with its own runner. f3377538 added the last mechanism, and the commits after it are fixes, tests and documents.
+Each commit ran with its own runner. f3377538 added the last mechanism, and the commits after it are fixes, tests and documents. None of these runs has 68314ebd, which changed how TLS handshakes take turns.
 If the host stole over 8% of the CPU in both of a VM's first two runs, we gave the VM up. That happened to A. Every run that began is below, and **every run of Braid was safe.**
 
 ## Every run
@@ -46,6 +46,7 @@ CPU is seconds per million messages, for brokers and clients. *Stolen* is the sh
 | D | 9e969975 | `real-ledger`, TLS | 501 | 6,980 | 14,352 | 20 | 18,699 | 39.0, 47.4 | 605 | 18 | 9.2% |
 | D | 9e969975 | `stale-producers` | 501 | 471 | 457 | 18 | 2,227 | 67.8, 66.2 | 558 | 1 | 5.6% |
 | D | 9e969975 | `slow-ledger` | 501 | 252 | 330 | 17 | 1,739 | 74.4, 110 | 563 | 24 | 0.2% |
+| E | 9e969975 | `flash-sale`, TLS | 502 | 75.3 | 469 | 20 | 2,179 | 41.3, 48.6 | 602 | 1 | 0.8% |
 
 Sends failed in 5e4459dc's first `bulk` (42,343 of 15 million), and at 1,000,000 a second (1,959,265 of 30 million).
 D's host was crowded. Counting only the timed seconds, it stole 12%, 2.4%, 22%, 14% and 11% in the first five runs. Kafka's runs were safe too.
@@ -65,7 +66,8 @@ D's host was crowded. Counting only the timed seconds, it stole 12%, 2.4%, 22%, 
 | … beside the best peer | twice its ceiling | Kafka carried a million, at 58 ms | missed: Kafka wins |
 | `slow-ledger` | under 50 ms; recovered in 5 s | 252; 17 | missed |
 | `real-ledger`; `stale-producers` | under 50 ms | 6,980; 471 | missed on a crowded host, and not run on a calm one |
-| `flash-sale` with TLS | under 50 ms | 379 on a crowded host | missed |
+| `flash-sale` with TLS | under 50 ms; recovered in 1 s | 75, and 379 on a crowded host; 20 | missed |
+| … what TLS adds to CPU | 8 | 10, comparing two VMs | missed |
 
 There was no time for `split-storm`, `gray-failures`, `slow-drain`, `oversized-sale`, `steady`, the sale on 16 cores, Pulsar's `bulk`, or the archive and the mirror beside a sale.
 

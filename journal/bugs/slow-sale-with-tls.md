@@ -22,7 +22,8 @@ Commits in that version waited behind acknowledgements. That has been mended.
 **Still open:** in [a whole sale on a calm host](../quiet-runs.md), at 4325f85d, the worst second was 68 ms, and three were over 50. Their slow messages spent 29 to 37 ms before the leader read them.
 The hot key was paced, and its p99 was 262 ms. TLS added 17 s of CPU per million messages, in brokers and clients together.
 On another seed, at 6f73738d, other keys had 49 ms and the hot key 264.
-At 9e969975, [on a host that withheld 12 to 14% of the CPU](../last-runs.md), other keys had 379 ms. In `real-ledger` there they had 7 s, and a write waited 19 s.
+At 9e969975, with 1.5% of the CPU withheld, other keys had 75 ms, and six seconds missed. The hot key's p99 was 469 ms, and 1 s in its worst second.
+[On a host that withheld 12 to 14% of the CPU](../last-runs.md), other keys had 379 ms. In `real-ledger` there they had 7 s, and a write waited 19 s.
 
 ## Cost
 
