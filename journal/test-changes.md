@@ -1239,3 +1239,15 @@ A switch that fails must now also name the rollback and leave the source unfence
 ## `RolledBackDeadLettersTest.whatIsSavedAfterTheRollbackIsReplayed`
 
 It lost its mark, and its steps moved into methods that new tests share. Its load and timing are as they were. It gained a case, and asserts the order and the count too.
+
+## A second reading, from f3377538 to dadb37b2
+
+The same reader went on. These, and those in [the first part](#a-second-reading-from-46dc4f5d), answer each "nobody else has read this" since 46dc4f5d.
+
+| change | verdict |
+| --- | --- |
+| `RepairsFillTheDiskIT` | As strict. Named files keep the 8 MiB. A deleted file that is still open would show, unless it had just the reserve's size while the reserve was given up |
+| `lost-with-the-controller.sh` | As strict. It repeats only a set-up that has given no verdict, before the fault. But a `consume` that returns nothing at all now also causes a repeat, where it used to fail the test |
+| `MirrorGapsIT.aSwitchAfterARollback…`, `RolledBackDeadLettersTest` | Stricter. They keep their steps and assertions, lose their marks, and gain cases |
+| `CopiedHistoryTest`, `KafkaQuotaIT`, `BridgeIT` | The same steps, moved into methods |
+| The check's A1, which also compares log times | Stricter, and `selftest.py` has a damage for it. **This reader made that change,** and nobody else has read it |

@@ -47,6 +47,12 @@ class PromisesIT {
     assertHeld("disks", "B14");
   }
 
+  @Test
+  @KnownBug(value = "short-of-cpu", sometimes = true)
+  void noWriteWaitsOverFiveSecondsWhileGatewaysFailInASale() throws IOException {
+    assertHeld("grpc", "B14");
+  }
+
   private void assertHeld(String timetable, String... promises) throws IOException {
     Path log = out.resolve("log");
     ProcessBuilder check =
