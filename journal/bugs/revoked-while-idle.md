@@ -20,4 +20,5 @@ There was no time. Counting the nodes that refuse its hellos (`Links.isRefusedBy
 
 ## Test
 
-`AccessIT.aProducerThatWasIdleIsToldOfItsRevocation`. The test that found the bug is unchanged, and fails if every node reads the rules before its send.
+`AccessIT.aProducerThatWasIdleIsToldOfItsRevocation`. It failed in two runs of two, with its wait of 8 s. With 4 s it passed, and we did not find why.
+The test that found the bug is unchanged, and can fail again on a crowded machine.

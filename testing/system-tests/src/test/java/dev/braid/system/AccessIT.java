@@ -333,8 +333,10 @@ class AccessIT {
       Files.writeString(
           next, Files.readString(authority.rules()).replaceAll("token checkout.*", ""));
       Files.move(next, authority.rules(), ATOMIC_MOVE);
-      Thread.sleep(4_000); // Each node reads the rules once a second.
-      assertThatThrownBy(producer.send(MESSAGE)::join).hasMessageContaining("token");
+      Thread.sleep(8_000);
+      assertThatThrownBy(producer.send(MESSAGE)::join)
+          .hasMessageContaining("token")
+          .hasMessageNotContaining("deadline");
     }
   }
 
