@@ -1,6 +1,6 @@
 # The last check
 
-In 29 judged runs and 3,510,852 messages, none was lost, reordered or skipped. Two wrong answers were found: one is fixed, and one is open. Only 3 runs kept every promise.
+In 38 judged runs and 4,510,794 messages, none was lost, reordered or skipped. Two wrong answers were found: one is fixed, and one is open. Only 5 runs kept every promise.
 
 **The machine was overloaded, so the check does not show that the 5 s or the 50 ms hold.** Six timetables ran at once, which is meant for 30 cores. Simulations and other tests ran beside them, and in three samples the check had 10 or 11 cores.
 The load was over 130 on 32 cores for most of the time, and reached 215. The check should be run again on a quiet machine.
@@ -39,10 +39,19 @@ The load was over 130 on 32 cores for most of the time, and reached 215. The che
 | 9e969975 | `waiting` | B14 | 84,321 | 4,710 of 53,761; 8.2 s | 0 of 3; 16 |
 | 9e969975 | `calm` | none | 69,576 | 0 of 51,601 | 0 of 18; 52 |
 | 9e969975 | `rejects` | B14 | 75,650 | 359 of 56,412; 8.0 s | 0 of 1; 27 |
+| 9e969975 | `eras` | B14, B16 | 206,017 | 13,378 of 151,732; 9.0 s | 10 of 59; 86 |
+| 9e969975 | `large` | B14 | 112,018 | 31 of 84,246; 5.8 s | 0 of 0; 77 |
+| 9e969975 | `hangs` | B14 | 116,433 | 9,197 of 87,750; 24.5 s | 0 of 0; 29 |
+| 9e969975 | `readmit` | B14 | 64,634 | 10,294 of 47,688; 10.4 s | 0 of 0; 10 |
+| 9e969975 | `restarts` | B14, B16 | 196,459 | 60,291 of 144,764; 56.4 s | 1 of 1; 36 |
+| 9e969975 | `frozen` | B14 | 135,161 | 5,034 of 107,936; 18.7 s | 0 of 0; 53 |
+| 9e969975 | `cloned` | none | 29,869 | 0 of 22,067 | 0 of 0; 5 |
+| 9e969975 | `superseded` | none | 29,004 | 0 of 21,293 | 0 of 2; 3 |
+| dadb37b2 | `archives` | B14 | 110,347 | 9,209 of 82,794; 22.1 s | 0 of 7; 91 |
 
 A run with no verdict reached the limit of 600 s before its record was judged.
 
-**These had not ended when this page was written:** `eras`, `large`, `hangs`, `readmit`, `restarts`, `frozen`, `moves`, `stragglers`, `cloned`, `superseded`, `alters`, `replaced`, `exports`, `archives`, `zones`, `members`, `operated`, `named`, `tls`, `turns`, `media`, `tight`, `mirrors` on `dadb37b2`, `archives` on `dadb37b2`.
+**These had not ended when this page was written:** `moves`, `stragglers`, `alters`, `replaced`, `exports`, `archives`, `zones`, `members`, `operated`, `named`, `tls`, `turns`, `media`, `tight`, `mirrors` on `dadb37b2`.
 
 ## What was broken
 
@@ -51,9 +60,9 @@ A run with no verdict reached the limit of 600 s before its record was judged.
 | G1.11 | 1 | **A wrong answer, now fixed:** [no-log-time-through-grpc](bugs/no-log-time-through-grpc.md). In that record, no time that a Java worker got went back within a lane |
 | D4 | 1 | **A wrong answer, open:** [kafka-delivery-timeout-repeats](bugs/kafka-delivery-timeout-repeats.md), 116 second copies |
 | G5.1, B15 | 1 | The check's own failure. A Python send reached its deadline of 60 s, and that ended the process of all the producers. Each of the 31 messages that was stored after "not written" had a later resend in flight. The 959 under B15 were never resent again |
-| B14 | 26 | 709,243 writes of 2,646,163 waited over 5 s: [short-of-cpu](bugs/short-of-cpu.md) |
+| B14 | 33 | 816,677 writes of 3,396,433 waited over 5 s: [short-of-cpu](bugs/short-of-cpu.md) |
 | D5 | 5 | Answers came over 2 s after their deadlines, or in `grpc` never. The same page has them |
-| B16, B17 | 11 | 218 seconds of 314 missed 50 ms, and 1,055 more did while the machine stalled. The same page |
+| B16, B17 | 13 | 229 seconds of 383 missed 50 ms, and 1,445 more did while the machine stalled. The same page |
 | B1, B4, B5 | 3 | A flood was not split in time, or lanes had not merged back within the limit. The same page |
 
 ## `grpc`: the machine, or the product?
