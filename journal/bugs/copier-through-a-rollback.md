@@ -1,7 +1,7 @@
 # copier-through-a-rollback
 
 - Status: open
-- Class: Wrong answers
+- Class: Loss
 - Found by: the developer who fixed [mirror-of-a-rolled-back-source](mirror-of-a-rolled-back-source.md), by reading
 
 ## How it would show
@@ -19,4 +19,4 @@ The whole fix is to name that history in every page, which needs a new format. U
 
 ## Test
 
-Cannot be tested: on unchanged programs, no test can place a kill between the write and the comparison. `MirrorGapsIT` has the same rollbacks without the kill.
+`OpenBugsIT` runs [its script](../../testing/repro/suspects/copier-through-a-rollback).

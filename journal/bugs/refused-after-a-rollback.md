@@ -1,7 +1,7 @@
 # refused-after-a-rollback
 
 - Status: open
-- Class: Stops
+- Class: Loss
 - Found by: the developer of [lost-lineage](../lost-lineage.md), by reading. A script has since shown it in the simulator
 
 ## How it showed

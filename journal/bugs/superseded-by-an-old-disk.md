@@ -1,7 +1,7 @@
 # superseded-by-an-old-disk
 
 - Status: open
-- Class: Stops
+- Class: Loss
 - Found by: a tester's reading
 
 ## How it showed

@@ -1,7 +1,7 @@
 # topics-with-no-owner
 
 - Status: open
-- Class: Delays
+- Class: Stops
 - Found by: an independent review
 
 ## How it showed

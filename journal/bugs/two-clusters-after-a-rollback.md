@@ -1,7 +1,7 @@
 # two-clusters-after-a-rollback
 
 - Status: open
-- Class: Wrong answers
+- Class: Loss
 - Found by: the developer of [lost-lineage](../lost-lineage.md), by reading. A script has since shown it in the simulator
 
 ## How it showed

@@ -4,13 +4,11 @@ import static dev.braid.architecture.Project.matches;
 import static dev.braid.architecture.Project.read;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The bugs' pages, the marks on their tests, the known issues and the README say the same. */
@@ -54,9 +52,13 @@ class KnownIssuesTest {
         tests.stream()
             .flatMap(test -> matches("@KnownBug\\(\\s*(?:value\\s*=\\s*)?\"([^\"]+)\"", read(test)))
             .collect(toSet());
+    // OpenBugsIT runs the script of each open bug under a mark.
+    Set<String> scripts =
+        Project.scriptsOfBugs().stream().map(KnownIssuesTest::stem).collect(toSet());
     assertThat(marked).isSubsetOf(pages.stream().filter(Page::isOpen).map(Page::name).toList());
     assertThat(pages)
         .filteredOn(page -> page.isOpen() && !marked.contains(page.name))
+        .filteredOn(page -> !scripts.contains(page.name))
         .allMatch(page -> page.text.contains("\nCannot be tested:"));
   }
 
@@ -69,8 +71,8 @@ class KnownIssuesTest {
   }
 
   @Test
-  void theKnownIssuesListTheOpenBugsWorstFirst() {
-    String tables = read(Project.file("docs/known-issues.md"));
+  void theReadmeListsTheOpenBugsWorstFirst() {
+    String tables = readmeSection();
     List<String> listed = matches("(?m)^\\|.*?journal/bugs/([\\w-]+)\\.md\\)", tables).toList();
     List<Page> open = pages.stream().filter(Page::isOpen).toList();
     assertThat(listed).containsExactlyInAnyOrderElementsOf(open.stream().map(Page::name).toList());
@@ -79,31 +81,9 @@ class KnownIssuesTest {
         .isSorted();
   }
 
-  @Test
-  void theReadmeNamesEachOpenBugThatIsWorseThanAStop() {
-    List<String> worst = WORST_FIRST.subList(0, WORST_FIRST.indexOf("Stops"));
-    assertThat(matches("(?m)^- .*?journal/bugs/([\\w-]+)\\.md\\)", readmeSection()))
-        .containsExactlyInAnyOrderElementsOf(worst.stream().flatMap(this::openBugs).toList());
-  }
-
-  /** The counts are round, so that two fixes on different branches seldom change the same line. */
-  @Test
-  void theReadmeCountsTheStopsAndTheDelays() {
-    for (String kind : List.of("Stops", "Delays")) {
-      String count = matches("(?i)about (\\d+) " + kind, readmeSection()).findFirst().orElseThrow();
-      assertThat(Long.parseLong(count)).as(kind).isCloseTo(openBugs(kind).count(), within(3L));
-    }
-  }
-
-  private Stream<String> openBugs(String kind) {
-    return pages.stream()
-        .filter(page -> page.isOpen() && page.field("Class").equals(kind))
-        .map(Page::name);
-  }
-
   private static String readmeSection() {
     String readme = read(Project.file("README.md"));
-    return matches("(?s)\n## Known issues\n(.*?)\n## ", readme).findFirst().orElseThrow();
+    return matches("(?s)\n## Known issues\n(.*)", readme).findFirst().orElseThrow();
   }
 
   private static String stem(Path file) {

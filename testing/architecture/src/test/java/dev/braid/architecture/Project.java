@@ -34,6 +34,10 @@ final class Project {
         .toList();
   }
 
+  static List<Path> scriptsOfBugs() {
+    return under(file("testing/repro"), 2).stream().filter(Files::isExecutable).toList();
+  }
+
   /** The pages at the root and in {@code docs}. */
   static List<Path> manual() {
     return Stream.of(ROOT, file("docs"))

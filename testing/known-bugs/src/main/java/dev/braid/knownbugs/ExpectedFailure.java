@@ -7,6 +7,7 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ExtensionContext.Namespace;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.opentest4j.TestAbortedException;
 
-/** Carries out {@link KnownBug}: accepts a marked test's failure, and rejects its pass. */
+/** Carries out {@link KnownBug}: accepts only the failure that a mark names, and rejects a pass. */
 public final class ExpectedFailure
     implements InvocationInterceptor, TestExecutionExceptionHandler, AfterEachCallback {
   private static final Namespace NAMESPACE = Namespace.create(ExpectedFailure.class);
@@ -72,10 +73,11 @@ public final class ExpectedFailure
   }
 
   private static boolean accepts(ExtensionContext test, Throwable failure) {
-    Optional<KnownBug> mark = markOf(test);
+    String reason = failure.toString().replaceAll("\\s+", " ");
+    Optional<KnownBug> mark =
+        markOf(test).filter(it -> Pattern.compile(it.failure()).matcher(reason).find());
     if (mark.isPresent()) {
       failed(test).set(true);
-      String reason = failure.toString().replaceAll("\\s+", " ");
       System.out.printf(
           "Known bug %s, in %s: %.300s%n", mark.get().value(), test.getDisplayName(), reason);
     }

@@ -8,16 +8,25 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that shows an open bug. The test runs, and a failure or a timeout is its expected
- * result. A pass fails the build, so that the mark is removed with the fix.
+ * Marks a test that shows an open bug. The test runs, and must fail as the mark says. Any other
+ * failure fails the build. So does a pass, so that the mark is removed with the fix.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
 @Repeatable(KnownBug.Several.class)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
+  /** In place of a name, for a parameterized test whose cases are the names of open bugs. */
+  String OF_EACH_CASE = "of each case";
+
   /** The bug's name, which is that of its page in {@code journal/bugs}. */
   String value();
+
+  /**
+   * A regular expression that is found in the bug's own failure: in its class and message, with
+   * each run of white space as one space.
+   */
+  String failure();
 
   /**
    * The cases of a parameterized test that fail, each given by its first arguments, as in {@code

@@ -43,6 +43,12 @@ class ExpectedFailureTest {
     assertThat(names(tests.failed())).containsExactly("unmarked()");
   }
 
+  @Test
+  void aLossFailsATestThatIsMarkedForADelay() {
+    assertThat(names(run(Planted.class).failed()))
+        .containsExactlyInAnyOrder("inPlaceOfTheDelay()", "inARace()", "besideTheDelay()");
+  }
+
   private static Events run(Class<?> examples) {
     return EngineTestKit.engine("junit-jupiter")
         .selectors(selectClass(examples))
@@ -57,57 +63,90 @@ class ExpectedFailureTest {
   /** Not a literal in the marks, which would pass for those of a real bug. */
   private static final String EXAMPLE = "example";
 
-  static class Plain {
-    @Test
-    @KnownBug(EXAMPLE)
-    void fails() {
-      fail();
+  private static final String LATE = "a write is late";
+  private static final String LOST = "a message is lost";
+
+  static class Planted {
+    @RegisterExtension
+    final AfterEachCallback fixture = test -> ExpectedFailure.check(test, this::judge);
+
+    private boolean lost;
+
+    private void judge() {
+      assertThat(lost).as(LOST).isFalse();
     }
 
     @Test
-    @KnownBug(EXAMPLE)
+    @KnownBug(value = EXAMPLE, failure = LATE)
+    void inPlaceOfTheDelay() {
+      fail(LOST);
+    }
+
+    @Test
+    @KnownBug(value = EXAMPLE, failure = LATE, sometimes = true)
+    void inARace() {
+      fail(LOST);
+    }
+
+    @Test
+    @KnownBug(value = EXAMPLE, failure = LATE)
+    void besideTheDelay() {
+      lost = true;
+      fail(LATE);
+    }
+  }
+
+  static class Plain {
+    @Test
+    @KnownBug(value = EXAMPLE, failure = LATE)
+    void fails() {
+      fail(LATE);
+    }
+
+    @Test
+    @KnownBug(failure = "TimeoutException", value = EXAMPLE)
     @Timeout(value = 50, unit = MILLISECONDS, threadMode = SEPARATE_THREAD)
     void hangs() throws InterruptedException {
       new CountDownLatch(1).await();
     }
 
     @Test
-    @KnownBug(EXAMPLE)
+    @KnownBug(value = EXAMPLE, failure = LATE)
     void passes() {}
 
     @Test
-    @KnownBug(EXAMPLE)
+    @KnownBug(value = EXAMPLE, failure = LATE)
     void isSkipped() {
       abort();
     }
 
     @Test
-    @KnownBug(value = EXAMPLE, sometimes = true)
+    @KnownBug(value = EXAMPLE, failure = LATE, sometimes = true)
     void losesARace() {
-      fail();
+      fail(LATE);
     }
 
     @Test
-    @KnownBug(value = EXAMPLE, sometimes = true)
+    @KnownBug(value = EXAMPLE, failure = LATE, sometimes = true)
     void winsARace() {}
   }
 
   static class Cases {
     @ParameterizedTest(name = "{0} {1}", quoteTextArguments = false)
     @CsvSource({"1, false", "1, true", "2, false", "3, true", "10, false"})
-    @KnownBug(value = EXAMPLE, cases = "1")
-    @KnownBug(value = EXAMPLE, cases = "2, false")
+    @KnownBug(value = EXAMPLE, failure = LATE, cases = "1")
+    @KnownBug(value = EXAMPLE, failure = LATE, cases = "2, false")
     void some(int number, boolean passes) {
-      assertThat(passes).as("case %d", number).isTrue();
+      assertThat(passes).as("%s in case %d", LATE, number).isTrue();
     }
   }
 
   static class Checked {
     @RegisterExtension
-    final AfterEachCallback fixture = test -> ExpectedFailure.check(test, () -> fail());
+    final AfterEachCallback fixture = test -> ExpectedFailure.check(test, () -> fail(LATE));
 
     @Test
-    @KnownBug(EXAMPLE)
+    @KnownBug(value = EXAMPLE, failure = LATE)
     void marked() {}
 
     @Test

@@ -85,7 +85,10 @@ class EpochsTest {
 
   @ParameterizedTest(name = "the third replica is {0}")
   @ValueSource(strings = {"in sync", "behind"})
-  @KnownBug(value = "superseded-by-an-old-disk", cases = "behind")
+  @KnownBug(
+      value = "superseded-by-an-old-disk",
+      failure = "1 acknowledgements among .*lost data, and waits",
+      cases = "behind")
   void aLogOutlivesALossWhileAnOldDiskCatchesUp(String third) {
     SimDisk.Backup old = supersede(false);
     if (third.equals("in sync")) {

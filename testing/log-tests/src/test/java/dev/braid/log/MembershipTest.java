@@ -252,7 +252,10 @@ class MembershipTest {
    */
   @ParameterizedTest(name = "nodes {0}")
   @ValueSource(strings = {"3", "3 4"})
-  @KnownBug(value = "zone-lost-in-a-promotion", cases = "3 4")
+  @KnownBug(
+      value = "zone-lost-in-a-promotion",
+      failure = "1 acknowledgements among .*leader=0",
+      cases = "3 4")
   void writesGoOnAfterAZoneIsLostJustAfterAnElection(String lost) {
     beginReplacement();
     Node old = cluster.node(1);

@@ -101,7 +101,7 @@ class CopiedHistoryTest {
   }
 
   @Test
-  @KnownBug("copied-history-repeats")
+  @KnownBug(value = "copied-history-repeats", failure = "ONCE: .* is also at")
   void soIsAReplayDuringTheCopy() {
     SimOutbox outbox = cluster.outbox("orders", "payments");
     List<Sent> rows = goBackWithRowsOf(outbox);
@@ -116,7 +116,7 @@ class CopiedHistoryTest {
 
   /** No copy is at fault: the logs of the added nodes lose nothing, and come back whole. */
   @Test
-  @KnownBug("copied-history-repeats")
+  @KnownBug(value = "copied-history-repeats", failure = "ONCE: .* is also at")
   void soIsAReplayOfWhatAForgottenLogHas() {
     int forgotten = rollback.ledLogs().getLast();
     cluster.admin().move(cluster.admin().openLanes("orders").getFirst().id(), forgotten);
@@ -130,7 +130,7 @@ class CopiedHistoryTest {
   }
 
   @Test
-  @KnownBug("copied-history-repeats")
+  @KnownBug(value = "copied-history-repeats", failure = "ONCE: .* is also at")
   void soIsARedirectedRetryThatCannotReachTheChildUntilTheCopyHasEnded() {
     SimProducer producer = cluster.producer("orders");
     producer.resendFor(100 * SECOND);

@@ -159,7 +159,7 @@ class PledgeTest {
 
   /** The price of the fix of released-pledge-returns. */
   @Test
-  @KnownBug("restart-beside-an-outage")
+  @KnownBug(value = "restart-beside-an-outage", failure = "saved within 5 s")
   void theControllerKeepsPledgesThroughItsOwnRestart() {
     controller.forEach(it -> it.machine().losePower());
     a.machine().losePower();
@@ -170,7 +170,7 @@ class PledgeTest {
   }
 
   @Test
-  @KnownBug("restart-beside-an-outage")
+  @KnownBug(value = "restart-beside-an-outage", failure = "saved within 5 s")
   void aReplicaThatCrashesWithAnotherServesAgain() {
     assertThatNothingIsLost();
     world.runFor(5 * SECOND);
@@ -182,7 +182,7 @@ class PledgeTest {
 
   /** What the pledge costs. */
   @Test
-  @KnownBug("bound-without-a-controller")
+  @KnownBug(value = "bound-without-a-controller", failure = "saved within 5 s")
   void aCutThatMovesToBAndTheControllerStopsNoLog() {
     controller.forEach(it -> it.machine().losePower());
     moveTheCutToB();
@@ -192,7 +192,7 @@ class PledgeTest {
 
   /** All three run, and the controller waits for one of its own. */
   @Test
-  @KnownBug("bound-without-a-controller")
+  @KnownBug(value = "bound-without-a-controller", failure = "saved within 5 s")
   void aClusterThatStoppedDuringTheOutageServesWithoutTheController() {
     cluster.nodes().forEach(it -> it.machine().kill());
     world.network().heal();

@@ -62,7 +62,7 @@ class RestartBesideAnOutageTest {
   /** The second restart shows that the pledge is not used up. */
   @ParameterizedTest
   @EnumSource
-  @KnownBug("restart-beside-an-outage")
+  @KnownBug(value = "restart-beside-an-outage", failure = "saved within 5 s")
   void aReplicaThatRestartsLongAfterAnotherWentDownServesAgain(Restart how) {
     SimDisk.Backup old = a.machine().disk().backUp();
     c.machine().losePower();

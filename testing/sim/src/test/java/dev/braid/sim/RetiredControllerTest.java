@@ -126,7 +126,9 @@ class RetiredControllerTest {
   }
 
   @Test
-  @KnownBug("two-clusters-after-a-rollback")
+  @KnownBug(
+      value = "two-clusters-after-a-rollback",
+      failure = "Error: Expecting value to be false but was true")
   void norWhileTheLaterControllerIsElecting() {
     retire(founders);
     world.runFor(40 * SECOND);
@@ -140,7 +142,9 @@ class RetiredControllerTest {
   }
 
   @Test
-  @KnownBug("two-clusters-after-a-rollback")
+  @KnownBug(
+      value = "two-clusters-after-a-rollback",
+      failure = "Error: Expecting value to be false but was true")
   void norIfTheLaterClusterCannotReachThem() {
     for (SimNode later : retire(founders)) {
       founders.forEach(it -> world.network().cut(later.machine(), it.machine()));
@@ -154,7 +158,9 @@ class RetiredControllerTest {
 
   /** Nobody dials their addresses, and a log needs no controller to take a send. */
   @Test
-  @KnownBug("two-clusters-after-a-rollback")
+  @KnownBug(
+      value = "two-clusters-after-a-rollback",
+      failure = "Error: Expecting value to be false but was true")
   void norDoRetiredNodesThatNeverHeldTheController() {
     founders.getLast().start();
     IntStream.range(0, 6).forEach(_ -> cluster.addNode());

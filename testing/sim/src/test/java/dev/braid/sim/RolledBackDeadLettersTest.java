@@ -89,7 +89,9 @@ class RolledBackDeadLettersTest {
   }
 
   @Test
-  @KnownBug("dead-letters-after-a-rollback")
+  @KnownBug(
+      value = "dead-letters-after-a-rollback",
+      failure = "Error: Expecting all elements of: .*shop/bad")
   void soItIsIfTheMessagesLaneMovesBeforeTheRelease() {
     parkAndGoBack(ROLLED_BACK, INTACT, 3);
     List<Sent> later = park(5);

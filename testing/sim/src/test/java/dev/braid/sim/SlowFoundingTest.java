@@ -41,7 +41,10 @@ class SlowFoundingTest {
   /** The other two founders have heard from it, and have the controller's log. */
   @ParameterizedTest(name = "it is replaced under its own ID: {0}")
   @ValueSource(booleans = {true, false})
-  @KnownBug(value = "disk-lost-at-founding", cases = "false")
+  @KnownBug(
+      value = "disk-lost-at-founding",
+      failure = "RECOVERS: n. is not ready: .*log=0, role=WAITING, term=0",
+      cases = "false")
   void aClusterIsFoundedThoughAFounderIsDestroyedMeanwhile(boolean sameId) {
     World world = World.scripted();
     SimCluster cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT);
@@ -63,7 +66,10 @@ class SlowFoundingTest {
   /** The other two elect a leader before the late one has written the controller's log. */
   @ParameterizedTest(name = "the leader is wiped: {0}")
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "disk-lost-at-founding", cases = "true")
+  @KnownBug(
+      value = "disk-lost-at-founding",
+      failure = "RECOVERS: n. is not ready: .*log=0, role=WAITING, term=0",
+      cases = "true")
   void aClusterIsFoundedThoughOneFounderIsLateAndAnotherRestarts(boolean wiped) {
     World world = World.scripted();
     SimCluster cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT);

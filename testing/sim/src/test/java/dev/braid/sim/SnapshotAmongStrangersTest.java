@@ -62,7 +62,9 @@ class SnapshotAmongStrangersTest {
   }
 
   @Test
-  @KnownBug("snapshot-among-added-nodes")
+  @KnownBug(
+      value = "snapshot-among-added-nodes",
+      failure = "Error: Expecting actual not to be empty")
   void itFollowsTheNodesThatTookOverFromItsPeers() {
     moveToAddedNodes();
 

@@ -32,7 +32,7 @@ class UnrepairedRollbackTest {
   }
 
   @Test
-  @KnownBug("refused-after-a-rollback")
+  @KnownBug(value = "refused-after-a-rollback", failure = "this folder is newer than the backup")
   void aForgottenNodeIsTakenBackThoughItHasNoMajority() {
     Rollback rollback = new Rollback(cluster);
     cluster.addNode();
@@ -46,7 +46,7 @@ class UnrepairedRollbackTest {
 
   /** The fourth node brings the old copies' directories up to date, so no disk is a stranger. */
   @Test
-  @KnownBug("refused-after-a-rollback")
+  @KnownBug(value = "refused-after-a-rollback", failure = "this folder is newer than the backup")
   void aDiskIsTakenBackThoughTwoOldCopiesHaveAdmittedItsEmptyMountPoint() {
     cluster.addNode();
     world.runFor(10 * SECOND);

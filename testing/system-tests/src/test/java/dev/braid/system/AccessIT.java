@@ -323,7 +323,7 @@ class AccessIT {
   }
 
   @Test
-  @KnownBug(value = "revoked-while-idle", sometimes = true)
+  @KnownBug(value = "revoked-while-idle", failure = "Expecting throwable message", sometimes = true)
   void aProducerThatWasIdleIsToldOfItsRevocation() throws Exception {
     ProducerOptions options = ProducerOptions.DEFAULT.withDeadline(Duration.ofSeconds(10));
     try (Braid byToken = cluster.connect(checkout);

@@ -127,7 +127,7 @@ class ClosingClientIT {
    * stops as in a crash.
    */
   @Test
-  @KnownBug("close-hangs")
+  @KnownBug(value = "close-hangs", failure = "to be completed within")
   void anAsynchronousHandlerMayCloseItsWorker() {
     CompletableFuture<Worker> self = new CompletableFuture<>();
     self.complete(

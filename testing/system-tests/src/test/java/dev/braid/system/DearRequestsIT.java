@@ -100,7 +100,7 @@ class DearRequestsIT {
   }
 
   @Test
-  @KnownBug(value = "bystanders-on-a-busy-host", sometimes = true)
+  @KnownBug(value = "bystanders-on-a-busy-host", failure = "to be less than", sometimes = true)
   void longListsInRefusedCallsDelayNoOtherTopic() {
     start("allow mallory observe a-topic-that-does-not-exist");
     Operation merge = new Operation.MergeLanes(1, Collections.nCopies(1_040_000, 1L));

@@ -12,6 +12,7 @@ import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +45,7 @@ class IdleGroupIT {
   }
 
   @Test
-  @KnownBug(value = "bystanders-on-a-busy-host", sometimes = true)
+  @KnownBug(value = "bystanders-on-a-busy-host", failure = "to be less than", sometimes = true)
   void aForgottenGroupDelaysNoOtherTopic() {
     cluster.admin.ensureGroup("sales", "forgotten", GroupSettings.DEFAULT);
     List<Double> waits = new ArrayList<>();
@@ -52,11 +53,11 @@ class IdleGroupIT {
       haveSales(25);
       waits.add(measure("a forgotten group, and " + sales + " sales"));
     }
-    assertThat(waits).allMatch(p99 -> p99 < 50);
+    assertThat(Collections.max(waits)).isLessThan(50);
   }
 
   @Test
-  @KnownBug(value = "bystanders-on-a-busy-host", sometimes = true)
+  @KnownBug(value = "bystanders-on-a-busy-host", failure = "to be less than", sometimes = true)
   void aNewGroupWithNoWorkerYetDelaysNoOtherTopic() {
     haveSales(200);
     measure("no group");
@@ -65,7 +66,7 @@ class IdleGroupIT {
   }
 
   @Test
-  @KnownBug(value = "bystanders-on-a-busy-host", sometimes = true)
+  @KnownBug(value = "bystanders-on-a-busy-host", failure = "to be less than", sometimes = true)
   void aNewGroupWithAHealthyWorkerDelaysNoOtherTopic() {
     haveSales(200);
     measure("no group");

@@ -9,6 +9,7 @@ import dev.braid.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 @Timeout(value = 20, unit = TimeUnit.MINUTES)
 class PromisesIT {
+  private static final Set<String> OF_TIME = Set.of("B14", "B16", "B17");
+
   @TempDir private Path out;
 
   @Test
@@ -36,19 +39,19 @@ class PromisesIT {
   }
 
   @Test
-  @KnownBug(value = "others-over-50-ms", sometimes = true)
+  @KnownBug(value = "others-over-50-ms", failure = "a promise of time", sometimes = true)
   void otherKeysStayUnderFiftyMillisecondsAsANodeIsReplaced() throws IOException {
     assertHeld("replaced", "B16", "B17");
   }
 
   @Test
-  @KnownBug(value = "slow-after-an-outage", sometimes = true)
+  @KnownBug(value = "slow-after-an-outage", failure = "a promise of time", sometimes = true)
   void noWriteWaitsOverFiveSecondsBeyondAnOutage() throws IOException {
     assertHeld("disks", "B14");
   }
 
   @Test
-  @KnownBug(value = "short-of-cpu", sometimes = true)
+  @KnownBug(value = "short-of-cpu", failure = "a promise of time", sometimes = true)
   void noWriteWaitsOverFiveSecondsWhileGatewaysFailInASale() throws IOException {
     assertHeld("grpc", "B14");
   }
@@ -67,10 +70,15 @@ class PromisesIT {
     JsonNode counts = new ObjectMapper().readTree(file.toFile());
     JsonNode judged = counts.get(0);
     JsonNode broken = counts.get(1);
+    assertThat(broken.properties())
+        .as("promises of safety:%n%s", said)
+        .allMatch(it -> OF_TIME.contains(it.getKey()) || it.getValue().asInt() == 0);
     assumeTrue(counts.get(3).asBoolean(), said);
     for (String promise : promises) {
       assumeTrue(judged.path(promise).asInt() > 0, said);
-      assertThat(broken.path(promise).asInt()).as("breaks of %s:%n%s", promise, said).isZero();
+      assertThat(broken.path(promise).asInt())
+          .as("breaks of %s, a promise of time:%n%s", promise, said)
+          .isZero();
     }
   }
 }

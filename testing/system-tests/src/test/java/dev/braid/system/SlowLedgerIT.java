@@ -3,6 +3,7 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,11 +21,13 @@ class SlowLedgerIT {
   private static final int COULD_NOT_RUN = 2;
 
   @Test
-  @KnownBug(value = "slow-ledger", sometimes = true)
+  @KnownBug(value = "slow-ledger", failure = "a promise of time", sometimes = true)
   void aSaleKeepsThePromisesAboutTime(@TempDir Path out) throws IOException {
     Path log = out.resolve("log");
+    Path report = out.resolve("report.json");
     Process run =
-        new ProcessBuilder("./braid", "bench", "run", "workloads/slow-ledger.yaml")
+        new ProcessBuilder(
+                "./braid", "bench", "run", "workloads/slow-ledger.yaml", "--report=" + report)
             .directory(Path.of("../..").toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
@@ -32,6 +35,9 @@ class SlowLedgerIT {
     int status = run.onExit().join().exitValue();
 
     assumeTrue(status != COULD_NOT_RUN, Files.readString(log));
-    assertThat(status).as(Files.readString(log)).isZero();
+    assertThat(new ObjectMapper().readTree(report.toFile()).path("safe").asBoolean())
+        .as(Files.readString(log))
+        .isTrue();
+    assertThat(status).as("a promise of time: %s", Files.readString(log)).isZero();
   }
 }

@@ -113,7 +113,10 @@ class KafkaQuotaIT {
     return answers.getLast();
   }
 
-  @KnownBug(value = "huge-kafka-batch-at-a-quota", cases = "34000")
+  @KnownBug(
+      value = "huge-kafka-batch-at-a-quota",
+      failure = "expected: 200 but was: 1?[0-9]?[0-9]$",
+      cases = "34000")
   @ParameterizedTest
   @CsvSource({"24000", "34000"})
   void soIsOneOfMegabytes(int recordBytes) {

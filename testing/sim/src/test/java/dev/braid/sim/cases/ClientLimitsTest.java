@@ -30,7 +30,7 @@ class ClientLimitsTest {
 
   /** The second worker must be tried, since the first may have been at fault. */
   @Test
-  @KnownBug("hung-call-takes-every-worker")
+  @KnownBug(value = "hung-call-takes-every-worker", failure = "of 100 other keys' messages")
   void aHungMessageStopsNoOtherKeyOfTwoWorkers() {
     hangOneMessage(2, 36_000);
   }

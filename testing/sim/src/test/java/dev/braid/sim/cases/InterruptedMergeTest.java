@@ -181,7 +181,10 @@ class InterruptedMergeTest {
     shop.close();
   }
 
-  @KnownBug(value = "merge-spreads-an-outage", cases = "true")
+  @KnownBug(
+      value = "merge-spreads-an-outage",
+      failure = "Error: Expecting value to be true but was false",
+      cases = "true")
   @ParameterizedTest(name = "during a merge: {0}")
   @ValueSource(booleans = {false, true})
   void aHomeLogsOutageHoldsNoWriteToAnotherLog(boolean duringAMerge) {

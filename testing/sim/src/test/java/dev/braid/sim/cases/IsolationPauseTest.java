@@ -21,7 +21,7 @@ class IsolationPauseTest {
 
   @ParameterizedTest(name = "it fails {0} times")
   @ValueSource(ints = {0, 4, 7, 1_000})
-  @KnownBug(value = "isolation-pauses-the-slice", cases = "1000")
+  @KnownBug(value = "isolation-pauses-the-slice", failure = "to be less than: 3000", cases = "1000")
   void aThirdMerchantDoesNotWait(int failures) {
     failBesideSlowCalls(failures);
     Traffic quick = shop.merchant("quick").at(12);

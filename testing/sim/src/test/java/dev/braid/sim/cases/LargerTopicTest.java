@@ -79,7 +79,7 @@ class LargerTopicTest {
     assertPaymentsAreSaved();
   }
 
-  @KnownBug("topics-with-no-owner")
+  @KnownBug(value = "topics-with-no-owner", failure = "payments saved")
   @Test
   void aLargeTopicIsWritableBesideSeveralWithNoOwner() {
     createTopics();

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LateTunnelTest {
   @KnownBug(
       value = "late-tunnel-to-a-new-leader",
+      failure = "Error: expected: 0 but was: 1$",
       cases = {"7, true", "20, true"},
       sometimes = true)
   @ParameterizedTest

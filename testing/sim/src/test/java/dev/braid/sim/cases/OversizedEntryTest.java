@@ -94,7 +94,7 @@ class OversizedEntryTest {
   /** And these the fewest that can without their errors. */
   @Test
   @Tag("slow")
-  @KnownBug("parked-too-much")
+  @KnownBug(value = "parked-too-much", failure = "Error: Expecting empty but was")
   void theGroupGoesOnToTheChildOfTwentyOne() {
     parkInParentsOfAMerge(21);
     shop.run(10);

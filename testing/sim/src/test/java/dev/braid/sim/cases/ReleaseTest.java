@@ -76,7 +76,7 @@ class ReleaseTest {
   }
 
   @Test
-  @KnownBug("release-at-a-quota")
+  @KnownBug(value = "release-at-a-quota", failure = "Error: Expecting all elements of: .*shop/bad")
   void aReleaseNeedsNoRoomForMoreDeadLetters() {
     assertThat(releaseAtTheQuota()).allMatch(ledger::hasHandled);
   }

@@ -69,7 +69,7 @@ class SealedPoisonTest {
   }
 
   @Test
-  @KnownBug("undeclared-poison")
+  @KnownBug(value = "undeclared-poison", failure = "Error: expected: 0L but was: 100L")
   void soIsOneThatTheHandlerDoesNotCallPoison() {
     Shop shop = Shop.byHand(3, 1);
     Crew ledger = shop.ledger(2, MILLISECOND);
@@ -111,7 +111,10 @@ class SealedPoisonTest {
   /** Their workers fail all that they are given. */
   @ParameterizedTest(name = "{0} workers")
   @ValueSource(ints = {1, 3})
-  @KnownBug(value = "poison-of-a-lone-worker", cases = "1")
+  @KnownBug(
+      value = "poison-of-a-lone-worker",
+      failure = "Error: expected: 0L but was: 100L",
+      cases = "1")
   void soIsARunOfThem(int workers) {
     Shop shop = Shop.byHand(3, 1);
     Crew ledger = shop.ledger(workers, MILLISECOND);

@@ -1,0 +1,25 @@
+# replay-crawls-after-a-merge
+
+- Status: open
+- Class: Delays
+- Found by: a tester of a5a6928b (a model)
+
+## How it showed
+
+- **Class:** Delay. **Promises:** B14, as a merge causes the wait, though it has ended by then; A6.
+- **Trigger:** default settings. A named producer sends a sale of 80,000 a second. A node freezes, and the producer crashes 0.7 s later. It replays from its oldest unconfirmed row once the lanes have merged back.
+- **Effect:** in an idle, healthy cluster, 56,000 rows take 51 s and 14 s, and most wait over 5 s. After a smaller sale, 15,000 took 8 s.
+- **Runs:** 3 of 3.
+- **Control:** it replays before the merge. Of 257,000 rows, none waits over 3 s.
+- **Cause:** a merged lane has its parents' uneven marks. `NamedProducers.java:63` wants the row ahead to be covered over the whole range, and a duplicate (`:50`) raises no mark. So each new row behind a duplicate is refused as out of order, and the window restarts. That is about 8 ms each time.
+- **Fix:** a duplicate whose own `after` is covered raises the mark over the lane's range too.
+
+The cause and the proposed fix come from reading a5a6928b.
+
+## Fix
+
+None has been tried yet.
+
+## Test
+
+`OpenBugsIT` runs [its script](../../testing/repro/writes/replay-crawls-after-a-merge.sh).

@@ -1,0 +1,24 @@
+# search-behind-a-cut-link
+
+- Status: open
+- Class: Stops
+- Found by: a tester of a5a6928b (a model)
+
+## How it showed
+
+- **Promises:** G5.2, B14, B15, P6.
+- **Trigger:** the link between a lane's leader and one other node is cut, and sends go round it. Unnamed producers then lose their receipts as the lane splits, and connect again.
+- **Effect:** 4 to 6 producers of 12 wait 60 s, and stop with `DEADLINE_EXCEEDED`. All their messages were stored. 3 of 3.
+- **Control:** no cut. All were answered in 3.3 s.
+- **Cause:** the search cannot go round the cut. Its only seed is its own node (`GatewayPorts.java:34`), and its calls end before a tunnel is tried (`LaneSearch.java:43`, `Call.java:24,97`). It gives up only after 128 calls (`LaneSearch.java:130`). Meanwhile `working` keeps the client there (`ProduceStream.java:196`).
+- **Fix:** read through another node, and say `working` only while reads succeed.
+
+The cause and the proposed fix come from reading a5a6928b.
+
+## Fix
+
+None has been tried yet.
+
+## Test
+
+`OpenBugsIT` runs [its script](../../testing/repro/gateways/search-behind-a-cut-link).

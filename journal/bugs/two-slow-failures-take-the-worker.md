@@ -1,0 +1,24 @@
+# two-slow-failures-take-the-worker
+
+- Status: open
+- Class: Stops
+- Found by: a tester of a5a6928b (a model)
+
+## How it showed
+
+- **Stop.** G2.2 ("only its sub-key waits").
+- **Trigger:** a default worker, and two messages whose calls each throw after 6 s, as at a lock's timeout.
+- **Effect:** every lane gets one message in 6 s, for as long as those fail: 24 of 1,000 other merchants' payments in 130 s. Both were isolated.
+- **Runs:** 2 of 2. **Control** (one such message): 1,000 in 9 s.
+- **Cause:** retries and new messages take turns by the *call* (`Scheduler.java:145`), and a back-off is at most 5 s. So a retry is always due once the other failing calls take 5 s together.
+- **Fix:** take turns by time: after a failed retry, new messages get as long as it took.
+
+The cause and the proposed fix come from reading a5a6928b.
+
+## Fix
+
+None has been tried yet.
+
+## Test
+
+`OpenBugsIT` runs [its script](../../testing/repro/groups/two-slow-failures-take-the-worker.sh).

@@ -1,0 +1,59 @@
+"""What these scripts share. The cluster is that of ../record/box.py."""
+import json
+import re
+import sys
+from pathlib import Path
+from time import sleep
+
+sys.path.insert(0, str(Path(__file__).absolute().parent.parent / "record"))
+from box import Box, enter, sh, within  # noqa: F401
+
+CONTROL = sys.argv[2:] == ["control"]
+# A value that begins with "bad" gets the answer in /run/verdict, while that file exists.
+HANDLER = """import json, os, sys
+for line in sys.stdin:
+    m = json.loads(line)
+    if m["value"].startswith("bad") and os.path.exists("/run/verdict"):
+        print(m["id"], open("/run/verdict").read(), "bad", flush=True)
+    else:
+        print(m["value"], file=open("/run/handled", "a"))
+        print(m["id"], flush=True)
+"""
+
+
+def cluster(out, nodes, settings=None, **more):
+    b = Box(sys.argv[1], out, nodes, settings or {}, **more)
+    assert within(60, lambda: b.cli("cluster health")[0] == 0)
+    Path("/run/handler.py").write_text(HANDLER)
+    Path("/run/handled").touch()
+    return b
+
+
+def ask(b, command):
+    return json.loads(b.cli(command + " --json")[1].splitlines()[0])
+
+
+def worker(b, topic, group="g"):
+    program = f"{sys.executable} /run/handler.py"
+    return b.spawn(None, "worker", "consume", topic, "--group", group, "--exec", program, "--seeds", b.seeds)
+
+
+def handled():
+    return Path("/run/handled").read_text().split()
+
+
+def voters(b):
+    return {it["id"]: set(it["voters"]) for it in ask(b, "cluster health")["logs"]}
+
+
+def far_topic(b, flags=""):
+    """On five nodes: a topic whose one lane has two replicas that are not on the controller's nodes."""
+    sleep(3)
+    logs = voters(b)
+    far = set(b.nodes) - logs[0]
+    for n in range(6):
+        b.must(f"topic create pay{n} --lanes 1 {flags}")
+        lane = int(re.search(r"\d{5,}", b.must(f"lane tree pay{n}"))[0])
+        if far <= logs[lane % 10000]:
+            return f"pay{n}", lane, far, logs[0]
+    raise AssertionError("no log has both nodes")
