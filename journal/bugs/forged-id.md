@@ -1,12 +1,12 @@
 # forged-id
 
 - Status: open
-- Class: Crashes and holes
+- Class: Loss
 - Found by: an independent review of c79de7e
 
 ## How it showed
 
-A producer can forge another's ID in 2⁵⁷ hashes.
+A producer can forge another's ID in 2⁵⁷ hashes. By reading, a forged high number also makes a named producer's messages pass for duplicates, since owners are never compared.
 
 ## Cause
 

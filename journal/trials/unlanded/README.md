@@ -19,6 +19,7 @@ The others are work in progress, and may not compile. Apply them with `git apply
 - A frame of format 5 begins with a mark, so tests that aim a fault at a frame's first byte miss it. The series changes five such places. Nobody else has checked that change, or the other changes to fault tests in these patches.
 - `LastReleaseIT` fails at its first merge, while every node still runs a5a6928b. A move home is refused again and again with "the other log is down or too busy". That is not traced. `OldHistoryIT` has never run.
 - Seen once, on a5a6928b: after a switch of sites, the old site's archive restored with no groups.
+- The scrubber's commit moves the simulator's traces, and that suite has not run on it. The changelog must say that a node with a damaged `node/cluster` and no sound copy then ends with status 2.
 
 ## Slow classes that CI leaves out
 
