@@ -1,5 +1,6 @@
 package dev.braid.net;
 
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.wire.Problem;
@@ -113,7 +114,9 @@ final class Handshake extends ChannelInboundHandlerAdapter {
       onFailure.accept("TLS failed: " + why);
       String message = "TLS with " + address + " failed: " + why;
       byte[] goodbye =
-          Reply.CODEC.encode(new Reply.Goodbye(new Problem(Problem.Code.UNAVAILABLE, message)));
+          Reply.CODEC.encode(
+              new Reply.Goodbye(new Problem(Problem.Code.UNAVAILABLE, message)),
+              Format.FIRST_ROLLING);
       if (loop.isCurrentThread()) {
         connection.onFrame(goodbye);
       } else {

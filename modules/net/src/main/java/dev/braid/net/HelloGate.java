@@ -1,5 +1,6 @@
 package dev.braid.net;
 
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
 import io.netty.buffer.ByteBuf;
@@ -56,7 +57,8 @@ final class HelloGate extends ChannelInboundHandlerAdapter {
     private static final byte[] GOODBYE =
         Reply.CODEC.encode(
             new Reply.Goodbye(
-                new Problem(Problem.Code.DENIED, "this node needs TLS: give credentials")));
+                new Problem(Problem.Code.DENIED, "this node needs TLS: give credentials")),
+            Format.FIRST_ROLLING);
 
     private final SslContext tls;
     private final HandshakeThread handshaker;

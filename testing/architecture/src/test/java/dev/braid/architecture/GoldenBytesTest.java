@@ -51,7 +51,7 @@ class GoldenBytesTest {
 
     Path golden = Path.of("src", "test", "resources", "bytes-" + format + ".txt");
     Path found =
-        Boolean.getBoolean("braid.freeze")
+        Boolean.getBoolean("braid.freeze") && !Files.exists(golden)
             ? golden
             : Path.of("target").resolve(golden.getFileName());
     Files.write(

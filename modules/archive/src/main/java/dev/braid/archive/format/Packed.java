@@ -13,6 +13,9 @@ public final class Packed<T> {
   private static final int HEAD_BYTES = Integer.BYTES + 1;
   private static final int FASTEST = 1;
 
+  /** Not the release's newest, or one upgraded copier would lock out every older reader. */
+  private static final int WRITTEN = Format.FIRST_ROLLING;
+
   private final Codec<T> codec;
 
   Packed(Class<T> type) {
@@ -20,7 +23,7 @@ public final class Packed<T> {
   }
 
   public byte[] pack(T value) {
-    return packBytes(codec.encode(value));
+    return packBytes(codec.in(WRITTEN).encode(value));
   }
 
   /** The name is for the error, if the bytes are damaged or a later release's. */
@@ -35,7 +38,7 @@ public final class Packed<T> {
 
   static byte[] packBytes(byte[] bytes) {
     byte[] compressed = Zstd.compress(bytes, FASTEST);
-    ByteWriter out = new ByteWriter(HEAD_BYTES + compressed.length).int32(0).int8(Format.CURRENT);
+    ByteWriter out = new ByteWriter(HEAD_BYTES + compressed.length).int32(0).int8(WRITTEN);
     return Checksum.stamp(out.raw(compressed, 0, compressed.length).finish());
   }
 

@@ -267,7 +267,7 @@ final class ControllerLeader {
               founders.size(),
               Math.max(founders.size(), foundingNodes)));
       changes.add(new Change.LogPlaced(Ids.CONTROLLER_LOG, founders));
-      changes.addAll(FormatUpgrade.ofFounding());
+      changes.addAll(FormatUpgrade.ofFounding(node.settings().foundingFormat()));
     } else if (lost.isPresent()) {
       changes.addAll(recovery(lost.get()));
     } else if (node.nanos() >= reviewAt) {

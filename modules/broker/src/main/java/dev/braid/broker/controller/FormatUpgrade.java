@@ -12,11 +12,8 @@ import java.util.Map;
 
 /** Decides whether the cluster's format may be raised. See docs/upgrades.md. */
 record FormatUpgrade(NodeContext node, ClusterMetadata metadata, Liveness liveness) {
-  /** A new cluster has no release to go back to. */
-  static List<Change> ofFounding() {
-    return Format.CURRENT > Format.FIRST_ROLLING
-        ? List.of(new Change.FormatRaised(Format.CURRENT))
-        : List.of();
+  static List<Change> ofFounding(int format) {
+    return format > Format.FIRST_ROLLING ? List.of(new Change.FormatRaised(format)) : List.of();
   }
 
   Decision decide(int format) {

@@ -30,7 +30,7 @@ public final class IndexFile {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   /** The file does not say its format, so its layout is fixed. */
-  private static final Codec<Node> NODE = Codec.of(Node.class).in(Format.OLDEST);
+  private static final Codec<Node> NODE = Codec.fixed(Node.class, Format.OLDEST);
 
   /** As a row's segment number, it comes before every real one, and so is never retained. */
   private static final int UNUSED = 0;

@@ -37,7 +37,7 @@ final class ClientSession implements Session.Stage, Client {
   private long lastSplit;
 
   /** They wait for the next answer, and share its packet. */
-  private List<byte[]> news = List.of();
+  private List<Reply> news = List.of();
 
   ClientSession(Session session, int format) {
     this.session = session;
@@ -151,9 +151,9 @@ final class ClientSession implements Session.Stage, Client {
 
   private void beforeSending(Class<?> kind) {
     if (!news.isEmpty()) {
-      List<byte[]> first = news;
+      List<Reply> first = news;
       news = List.of();
-      first.forEach(this::sendFrame);
+      first.forEach(this::send);
     }
     FrameCounts.toClient(node.marks(), kind);
   }

@@ -27,7 +27,7 @@ final class SplitNews {
 
   private static final int MOST_SPLITS = 4;
 
-  private record Split(long number, int topic, long heardAt, List<Long> children, byte[] frame) {}
+  private record Split(long number, int topic, long heardAt, List<Long> children, Reply news) {}
 
   private final NodeContext node;
   private final ArrayDeque<Split> splits = new ArrayDeque<>();
@@ -49,8 +49,7 @@ final class SplitNews {
         && node.metadata().lineage().lists(seal.children().getFirst())) {
       int topic = seal.children().getFirst().topic();
       List<Long> children = seal.children().stream().map(LaneInfo::id).toList();
-      splits.add(
-          new Split(++latest, topic, node.nanos(), children, Reply.CODEC.encode(newsOf(seal))));
+      splits.add(new Split(++latest, topic, node.nanos(), children, newsOf(seal)));
       if (splits.size() > MOST_SPLITS) {
         splits.remove();
       }
@@ -73,15 +72,15 @@ final class SplitNews {
     return new Reply.Moved(List.of(parent), 0, children);
   }
 
-  /** The frames of the splits after that number, for a producer that has sent to that lane. */
-  List<byte[]> drawFor(int topic, long lane, long after) {
+  /** The news of the splits after that number, for a producer that has sent to that lane. */
+  List<Reply> drawFor(int topic, long lane, long after) {
     int nodes = Math.clamp(node.metadata().nodes().size(), 1, MOST_NODES);
     return splits.stream()
         .filter(
             it -> it.number > after && it.topic == topic && node.nanos() - it.heardAt < FRESH_NANOS)
         .filter(it -> !it.children.contains(lane))
         .filter(_ -> node.host().random().nextInt(nodes) < TELLERS)
-        .map(Split::frame)
+        .map(Split::news)
         .toList();
   }
 }

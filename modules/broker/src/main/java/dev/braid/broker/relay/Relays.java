@@ -73,16 +73,16 @@ public final class Relays {
     if (sender == null) {
       return;
     } else if (!sender.isBackedUp()) {
-      onRequestOf(client, replies);
+      onRequestOf(client, format, replies);
       sender.send(new PeerMessage.Relayed.FromClient(client, format, relay.request()));
     } else if (Request.CODEC.decode(relay.request()) instanceof Request.Appends appends) {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");
-      appends.refuseEach(busy, reply -> replies.accept(Reply.CODEC.encode(reply)));
+      appends.refuseEach(busy, reply -> replies.accept(Reply.CODEC.encode(reply, format)));
     }
   }
 
-  private void onRequestOf(long id, Consumer<byte[]> replies) {
+  private void onRequestOf(long id, int format, Consumer<byte[]> replies) {
     OwnClient client = clients.get(id);
     if (client == null) {
       client = new OwnClient(replies);
@@ -91,7 +91,7 @@ public final class Relays {
     if (node.nanos() >= client.mayAskAt && crowding.takeExcess(clients.size(), node.nanos())) {
       client.mayAskAt = node.nanos() + ASK_TO_LEAVE_NANOS;
       node.marks().hit("relay.crowded");
-      replies.accept(Reply.CODEC.encode(new Reply.Crowded()));
+      replies.accept(Reply.CODEC.encode(new Reply.Crowded(), format));
     }
   }
 

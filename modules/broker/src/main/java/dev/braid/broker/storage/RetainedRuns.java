@@ -14,7 +14,7 @@ public final class RetainedRuns {
   public static final RetainedRuns UNKNOWN = new RetainedRuns(new Image(0, 0, List.of()));
 
   /** Its bytes do not say their format, so it has only one. */
-  private static final Codec<Image> IMAGE = Codec.of(Image.class).in(Format.FIRST_ROLLING);
+  private static final Codec<Image> IMAGE = Codec.fixed(Image.class, Format.FIRST_ROLLING);
 
   private record Oldest(long lane, int segment) {}
 

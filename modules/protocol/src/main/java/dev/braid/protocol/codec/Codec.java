@@ -54,6 +54,9 @@ public sealed class Codec<T> permits FrameCodec {
 
   private final Rules rules;
 
+  /** Whether the type has a part that this format lacks. It is set as the codec is made. */
+  private boolean leavesOut;
+
   Codec(Class<T> type, int format, Rules rules) {
     check(Format.isKnown(format), "a codec's format is known");
     this.format = format;
@@ -68,6 +71,13 @@ public sealed class Codec<T> permits FrameCodec {
 
   public static <T> Codec<T> of(Class<T> type) {
     return new Codec<>(type, Format.CURRENT, Rules.USUAL);
+  }
+
+  /** For bytes that do not say which format they are in. Nothing may be added to their type. */
+  public static <T> Codec<T> fixed(Class<T> type, int format) {
+    Codec<T> codec = new Codec<>(type, format, Rules.USUAL);
+    check(!codec.leavesOut, type + " has gained nothing since format " + format);
+    return codec;
   }
 
   /** For input that is not trusted: it decodes no longer string or list, at any depth. */
@@ -205,7 +215,9 @@ public sealed class Codec<T> permits FrameCodec {
   }
 
   private boolean has(AnnotatedElement element) {
-    return Format.of(element) <= format;
+    boolean has = Format.of(element) <= format;
+    leavesOut |= !has;
+    return has;
   }
 
   private String lacks(Object name) {

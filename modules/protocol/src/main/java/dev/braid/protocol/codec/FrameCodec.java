@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * </pre>
  *
  * <p>A frame with no mark is in {@link Format#FIRST_ROLLING}, which every release reads. That is
- * what the inherited methods write.
+ * what the inherited methods write, so only tests may call them.
  */
 public final class FrameCodec<T> extends Codec<T> {
   /** No member has this tag. */

@@ -4,11 +4,13 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.broker.BrokerSettings;
+import dev.braid.broker.HeapBudget;
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.worker.HandlerLimits;
 import dev.braid.log.LogSettings;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
@@ -58,6 +60,7 @@ public final class SimCluster {
   private final int zones;
   private final LogSettings log;
   private final Tuning tuning;
+  private final int foundingFormat;
   private final History history;
   private final Lineage lineage = new Lineage();
   private final List<Address> seeds = new ArrayList<>();
@@ -69,8 +72,9 @@ public final class SimCluster {
   private final SimAdmin admin;
   private final Health health = new Health(nodes);
 
-  private SimCluster(World world, int size, int zones, LogSettings log, Tuning tuning) {
+  private SimCluster(World world, int size, int zones, LogSettings log, Tuning tuning, int format) {
     this.world = world;
+    this.foundingFormat = format;
     world.network().countEventsBy(aim()::eventsIn);
     this.zones = zones;
     this.log = log;
@@ -105,14 +109,20 @@ public final class SimCluster {
   /** Returns at once, so that faults can strike while the cluster forms. */
   public static SimCluster found(
       World world, int nodes, int zones, LogSettings log, Tuning tuning) {
-    SimCluster cluster = new SimCluster(world, nodes, zones, log, tuning);
+    return found(world, nodes, zones, log, tuning, Format.CURRENT);
+  }
+
+  /** As if its nodes had been upgraded from a release of that format, which is yet to be raised. */
+  public static SimCluster found(
+      World world, int nodes, int zones, LogSettings log, Tuning tuning, int format) {
+    SimCluster cluster = new SimCluster(world, nodes, zones, log, tuning, format);
     new Owners(world, cluster.nodes, cluster.lineage, Owners.WATCH_NANOS).watch();
     return cluster;
   }
 
   /** For a long run, in which lanes outlive many seconds: it looks at them only once in each. */
   public static SimCluster startForLong(World world, int nodes, LogSettings log, Tuning tuning) {
-    SimCluster cluster = new SimCluster(world, nodes, 1, log, tuning);
+    SimCluster cluster = new SimCluster(world, nodes, 1, log, tuning, Format.CURRENT);
     new Owners(world, cluster.nodes, cluster.lineage, SECOND).watch();
     cluster.awaitWhole();
     return cluster;
@@ -120,7 +130,7 @@ public final class SimCluster {
 
   /** For a cluster too large to watch: it returns at once, and promise 7 goes unchecked. */
   public static SimCluster launch(World world, int nodes, int zones, Tuning tuning) {
-    return new SimCluster(world, nodes, zones, LogSettings.DEFAULT, tuning);
+    return new SimCluster(world, nodes, zones, LogSettings.DEFAULT, tuning, Format.CURRENT);
   }
 
   /** Starts one more node, which joins by itself. */
@@ -150,7 +160,11 @@ public final class SimCluster {
 
   private SimNode startNode(int id, Machine machine, int formatNodes) {
     NodeInfo self = new NodeInfo(id, machine.address(), "z" + id % zones, machine.toString());
-    SimNode node = new SimNode(machine, new BrokerSettings(self, seeds, formatNodes, log, tuning));
+    SimNode node =
+        new SimNode(
+            machine,
+            new BrokerSettings(
+                self, seeds, formatNodes, log, tuning, HeapBudget.DEFAULT, foundingFormat));
     machine.disk().onDurable(bytes -> history.onSynced(id, bytes));
 
     node.start();

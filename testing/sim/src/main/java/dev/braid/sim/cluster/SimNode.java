@@ -66,7 +66,8 @@ public final class SimNode {
                 formatNodes,
                 log,
                 settings.tuning(),
-                heap));
+                heap,
+                settings.foundingFormat()));
     machine.listen(broker);
     host.loop().execute(broker::start);
   }

@@ -76,7 +76,7 @@ final class Commands {
     };
   }
 
-  private void send(Operation operation, Consumer<Result> done) {
+  void send(Operation operation, Consumer<Result> done) {
     unanswered++;
     world.say("the operator sends " + operation);
     nemesis.aimAt(cluster.admin().machine(), operation.getClass().getSimpleName());

@@ -7,7 +7,10 @@ import dev.braid.broker.Tuning;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.LogMessage;
 import dev.braid.log.LogSettings;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.RetentionHistory;
 import dev.braid.sim.check.Sent;
@@ -40,7 +43,15 @@ import java.util.stream.IntStream;
 public final class SystemScenario implements Target {
   private static final int MOST_DESTROYED = 2;
 
+  /** The cluster's format: the newest, the oldest that rolls, or that one until it is raised. */
+  private enum Formats {
+    NEWEST,
+    OLDEST,
+    RAISED
+  }
+
   private final World world;
+  private final Formats formats;
   private final Dice dice;
   private final Tuning tuning;
   private final FaultPlan plan;
@@ -50,6 +61,7 @@ public final class SystemScenario implements Target {
   private final Restarts restarts;
   private final Bonds bonds;
   private boolean founded;
+  private boolean raised;
   private boolean hasSpareNode;
 
   private SystemScenario(World world) {
@@ -58,11 +70,19 @@ public final class SystemScenario implements Target {
     this.plan = FaultPlan.draw(dice);
     this.smallDisks = !isTimed() && !plan.mix().contains(Fault.FULL_DISK) && dice.chance(0.15);
     this.tuning = drawTuning();
+    this.formats = dice.pick(List.of(Formats.values()));
     int size = dice.pick(List.of(1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6));
     int zones = dice.pick(List.of(1, 1, 3));
     LogSettings log = drawLogSettings();
-    world.say(size + " nodes in " + zones + " zones, " + tuning + ", " + log);
-    this.cluster = SimCluster.found(world, size, zones, log, tuning);
+    world.say(size + " nodes in " + zones + " zones, " + tuning + ", " + log + ", " + formats);
+    this.cluster =
+        SimCluster.found(
+            world,
+            size,
+            zones,
+            log,
+            tuning,
+            formats == Formats.NEWEST ? Format.CURRENT : Format.FIRST_ROLLING);
     this.nemesis = new Nemesis(world, this, plan);
     this.restarts = new Restarts(cluster, nemesis);
     this.bonds = new Bonds(cluster, nemesis, restarts);
@@ -136,6 +156,9 @@ public final class SystemScenario implements Target {
     if (orders.isOneLane() || dice.chance(0.3)) {
       world.after(dice.between(0, plan.spanNanos() - 1), audit::begin);
     }
+    if (formats == Formats.RAISED) {
+      world.after(dice.between(0, plan.spanNanos() - 1), () -> raiseFormat(commands, end));
+    }
     nemesis.runFor(plan.spanNanos());
     billing.ifPresent(Billing::heal);
     workers.settle();
@@ -163,6 +186,18 @@ public final class SystemScenario implements Target {
     requireRetained(List.of(orders.retention(), operator.refunds().retention()));
     new Copies(cluster).requireOnEveryVoter();
     return marks(operator, probes);
+  }
+
+  /** A raise is refused while a node is down, which a destroyed one is for good. */
+  private void raiseFormat(Commands commands, long until) {
+    commands.send(
+        new Operation.RaiseFormat(Format.CURRENT),
+        result -> {
+          raised = result instanceof Result.Done;
+          if (!raised && world.now() < until) {
+            raiseFormat(commands, until);
+          }
+        });
   }
 
   private void found() {
@@ -210,6 +245,7 @@ public final class SystemScenario implements Target {
   private Map<String, Long> marks(Operator operator, WriteProbes probes) {
     Map<String, Long> marks = cluster.marks();
     probes.marks().forEach(mark -> marks.put(mark, 1L));
+    marks.put("formats " + (formats == Formats.RAISED && !raised ? Formats.OLDEST : formats), 1L);
     marks.put("style " + plan.style(), 1L);
     nemesis.used().forEach(fault -> marks.put("fault " + fault, 1L));
     operator.used().forEach(action -> marks.put("command " + action, 1L));

@@ -84,7 +84,7 @@ final class Locator {
       link = links.to(node);
     }
     if (link != null) {
-      NodeRouter.send(link, node == Ids.NO_NODE ? link.node() : node, new Request.Locate(log));
+      link.sendTo(node == Ids.NO_NODE ? link.node() : node, new Request.Locate(log));
       link.probeUnlessHeardWithin(Leaders.ASK_NANOS);
     }
   }

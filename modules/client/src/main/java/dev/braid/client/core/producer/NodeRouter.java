@@ -6,7 +6,6 @@ import dev.braid.protocol.TokenBucket;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
-import dev.braid.protocol.wire.Request;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -235,14 +234,6 @@ final class NodeRouter {
                 replace(link);
               }
             });
-  }
-
-  static void send(Link link, int node, Request request) {
-    send(link, node, Request.CODEC.encode(request));
-  }
-
-  static void send(Link link, int node, byte[] frame) {
-    link.send(link.node() == node ? frame : Request.CODEC.encode(new Request.Relay(node, frame)));
   }
 
   /**

@@ -4,6 +4,7 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.client.core.Contact;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Message;
@@ -125,7 +126,7 @@ public final class SealRehearsal {
     }
 
     private void answer(Reply reply) {
-      loop.execute(() -> producer.onFrame(this, Reply.CODEC.encode(reply)));
+      loop.execute(() -> producer.onFrame(this, Reply.CODEC.encode(reply, Format.FIRST_ROLLING)));
     }
 
     @Override

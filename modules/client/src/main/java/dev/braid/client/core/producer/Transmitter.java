@@ -235,7 +235,7 @@ final class Transmitter {
 
   private void sendFrame(Link link, int node) {
     if (!frame.isEmpty()) {
-      NodeRouter.send(link, node, frame.finish());
+      link.sendTo(node, frame.finish());
     }
   }
 
