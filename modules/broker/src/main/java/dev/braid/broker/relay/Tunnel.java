@@ -92,7 +92,8 @@ public final class Tunnel implements Connection.Listener {
     int version = format + Format.VERSION_OFFSET;
     client.send(
         Reply.CODEC.encode(
-            new Reply.Welcome(version, it.node(), it.clusterId(), it.wallMillis(), it.seenAs())));
+            new Reply.Welcome(version, it.node(), it.clusterId(), it.wallMillis(), it.seenAs()),
+            Format.FIRST_ROLLING));
   }
 
   private static Optional<Reply.Welcome> welcomeIn(byte[] frame) {

@@ -14,7 +14,6 @@ import java.util.TreeMap;
 /** Counts frames and packets by who sends them and what they hold, from a random sample. */
 final class FrameKinds implements SimNetwork.Tap {
   private static final int ONE_IN = 32;
-  private static final byte RELAY_TAG = Request.CODEC.encode(new Request.Relay(0, new byte[0]))[0];
 
   final Map<String, Long> counts = new TreeMap<>();
 
@@ -30,7 +29,8 @@ final class FrameKinds implements SimNetwork.Tap {
 
   @Override
   public long onSend(SimNetwork.Frame frame) {
-    if (frame.bytes()[0] == RELAY_TAG && !brokers.contains(frame.from())) {
+    if (Request.CODEC.kindOf(frame.bytes()) == Request.Relay.class
+        && !brokers.contains(frame.from())) {
       relayed.merge(frame.to(), 1L, Long::sum);
     }
     count("frame ", frame);

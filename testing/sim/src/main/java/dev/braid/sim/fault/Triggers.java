@@ -1,5 +1,8 @@
 package dev.braid.sim.fault;
 
+import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.codec.Format;
+import dev.braid.protocol.codec.FrameCodec;
 import dev.braid.sim.world.Dice;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,7 +44,9 @@ final class Triggers {
 
   /** Frames are too many for any but those in focus. */
   boolean firesAt(byte[] frame) {
-    int tag = Byte.toUnsignedInt(frame[0]);
+    int tag =
+        Byte.toUnsignedInt(
+            frame[FrameCodec.formatOf(ByteSlice.of(frame)) == Format.FIRST_ROLLING ? 0 : 2]);
     if (frames[tag] == null) {
       frames[tag] = new Kind();
     }

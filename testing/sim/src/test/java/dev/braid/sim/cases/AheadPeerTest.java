@@ -6,7 +6,6 @@ import dev.braid.broker.Tuning;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.client.ProducerOptions;
 import dev.braid.log.LogSettings;
-import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
@@ -77,7 +76,7 @@ class AheadPeerTest {
   }
 
   private static boolean isNewsFromTheController(Shop shop, SimNetwork.Frame frame) {
-    return frame.bytes()[0] == PeerMessage.Update.class.getAnnotation(Tag.class).value()
+    return PeerMessage.CODEC.kindOf(frame.bytes()) == PeerMessage.Update.class
         && shop.cluster.nodes().stream()
             .anyMatch(it -> it.machine() == frame.from() && it.leads(Ids.CONTROLLER_LOG));
   }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
-import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -266,7 +265,7 @@ class InterruptedMergeTest {
   private void atPeerMessage(Class<? extends PeerMessage> type, Runnable crash) {
     shop.cluster
         .aim()
-        .atPeerFrame(frame -> frame.bytes()[0] == type.getAnnotation(Tag.class).value())
+        .atPeerFrame(frame -> PeerMessage.CODEC.kindOf(frame.bytes()) == type)
         .then(_ -> shop.world.after(shop.world.dice().between(0, MILLISECOND / 2), crash));
   }
 }

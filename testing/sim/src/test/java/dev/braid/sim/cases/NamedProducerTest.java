@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.client.SendException;
-import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
@@ -188,7 +187,7 @@ class NamedProducerTest {
   }
 
   private static boolean isPage(Frame frame) {
-    return frame.bytes()[0] == PeerMessage.WatermarkPage.class.getAnnotation(Tag.class).value();
+    return PeerMessage.CODEC.kindOf(frame.bytes()) == PeerMessage.WatermarkPage.class;
   }
 
   private NamedCopy copy(String name) {
