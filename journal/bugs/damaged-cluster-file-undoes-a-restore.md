@@ -1,23 +1,25 @@
 # damaged-cluster-file-undoes-a-restore
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-Wrong answer. O16, H2. (Lead 8.)
-- Trigger: in a cluster of one, a bit flips in `node/cluster` between `cluster restore` and the start.
-- Effect: it runs under the old ID, and is healthy. A bookmark from before is accepted, and skips 1,000 of 1,500 new messages. With one such file among three nodes (`NODES=3`), the cluster is loudly unavailable instead.
-- Runs: 2 of 2. Control: no flipped bit; the bookmark is refused.
-- Cause: `ClusterIdFile.read` gives 0 for damaged as for missing. Fix: end with 2 if the file exists and is damaged.
+A bit flipped in `node/cluster` between `cluster restore` and the start. The node ran under the old ID, and an old bookmark skipped 1,000 of 1,500 new messages.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+A damaged file was read as a missing one, and until the first start nothing else knew of the restore.
 
 ## Fix
 
-None has been tried yet.
+The restore also writes `node/cluster-copy`. If either file is there and neither is sound, the node ends with status 2, and says what to do.
+
+## Cost
+
+One more file, which a5a6928b ignores. A folder that an earlier release restored gets its copy at the next start; if its only file is damaged before then, it needs an operator.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/suspects/damaged-cluster-file-undoes-a-restore).
+`DeclaredRestoreTest.andDamageBeforeTheFirstStart` and `aNodeThatCannotReadTheIdDoesNotRunUnderTheOldOne`, and the script of this name in `testing/repro`.

@@ -1,24 +1,25 @@
 # damaged-directory-deletes-a-set-aside-folder
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-Loss. N5, N14. (Lead 2.)
-- Trigger: a node sets a folder aside, gets a new replica of that log, and restarts before the copy with one flipped bit in `node/directory`.
-- Effect: it deletes the folder, which had the only copy of 250 acknowledged messages. Health says healthy. With no new replica (`DRAIN=0`, one run) the folder stays, but the node stops with "another history", and the 250 are not copied.
-- Runs: 2 of 2. Control: no flipped bit; the folder stays, and all 250 are copied.
-- Cause: only `SavedMetadata.setAside` lists the folder, so `ReplicaFolders.java:75` opens it and `Replicas.java:186-189` drops it.
-- Fix: mark or rename the folder itself.
+A node set a folder aside, got a new replica of that log, and restarted with a flipped bit in `node/directory`. It deleted the folder, which had the only copy of 250 messages.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+Only that file listed what was set aside, and of a log's two folders a start deleted the earlier.
 
 ## Fix
 
-None has been tried yet.
+A folder that is set aside gets an empty file, `set-aside`. A node with no sound metadata goes by those, and keeps the earlier of a log's two folders even if it has none. A copy begins only once the controller answers: with empty metadata it would find no topic, and call the folder copied.
+
+## Cost
+
+A node that crashes while it deletes a replaced folder, and also loses its metadata, keeps that folder until an operator removes it. There is no new format: a5a6928b leaves the file alone while the folder is set aside.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/suspects/damaged-directory-deletes-a-set-aside-folder).
+`CopiedHistoryTest.aFolderStaysSetAsideWhenItsNodeLosesItsMetadata`, and the script of this name in `testing/repro`.

@@ -1,24 +1,27 @@
 # scrubber-reads-the-cache
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Wrong answer** of health, which lets damage gather; A2, G1.14, O2.
-- **Trigger:** a block of a closed segment goes bad on the device, while the file is in the page cache. The script does that to another block on each node in turn, 35 s (three passes) apart, and then reboots them.
-- **Effect:** 0 of 3 nodes notice, and health ends with 0. After the reboot no replica can be mended, since only whole files are fetched. 2 runs of 2. In one, `read` then got 3,166 of 10,000, though each message is intact on two disks. In the other, a group got all.
-- **Control:** the file is also dropped from the cache. 3 of 3 are mended, and all is read.
-- **Cause:** `Scrubber.java:192` reads through the cache, and its passes keep the pages there. If the retained data fits in memory, the device is never read.
-- **Fix:** scrub with `O_DIRECT`, or evict each stretch before reading it. Mend by blocks.
+Another block of one segment went bad on each node's device in turn. None noticed. After a reboot no copy could be mended, though each message was intact on two disks.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+The scrubber read through the page cache, and its own passes kept the pages there. A repair took only a whole, sound file.
 
 ## Fix
 
-None has been tried yet.
+`DeviceReader` reads with `O_DIRECT`; where a file system refuses that, it drops the file from the cache first. Dropping it always would throw away a sound copy, and pages that readers need.
+
+Once every peer's file has failed its checksum, `ChunkVote` pieces one together, with each byte that two copies share. It is kept only if it has the checkpoint's checksum. The peers are asked for chunks as before, so there is no new format.
+
+## Cost
+
+Scrubbing now always reads the device, at up to `scrub-bytes-per-second` for each replica. The effect on latency has not been measured. Piecing together needs all three replicas to have compacted the segment alike, and some copy of each 256 KiB to be readable.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/storage/scrubber-reads-the-cache.py).
+`ScrubTest.threeCopiesThatAreDamagedInOtherPlacesAreMended`, `FileDiskTest.anUncachedReadLeavesNothingInThePageCache`, and the script of this name in `testing/repro`, which needs a loop device.

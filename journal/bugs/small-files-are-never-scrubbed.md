@@ -1,23 +1,25 @@
 # small-files-are-never-scrubbed
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-Stop. G1.14.
-- Trigger: one bit flips in a log's `epochs` on two nodes, 20 s apart. Later all nodes are restarted politely.
-- Effect: health and `can-stop` end with 0 until then. Afterwards the log stays closed, with every message intact on three disks, and a vouch does nothing.
-- Runs: 2 of 2. Control: one damaged file; it recovers.
-- Cause: the file is read only at a start (`Recovery.java:88`). Fix: reread the small files, and rewrite them from memory, also at a polite stop.
+A bit flipped in a log's `epochs` on two nodes, 20 s apart. After a restart the log stayed closed, with every message intact on three disks.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+Only a start read the small files.
 
 ## Fix
 
-None has been tried yet.
+`SmallFileScrubber` rereads each log's `checkpoint`, `term` and `epochs`, and the node's own files, with a rest of 5 s. One that is damaged or missing is saved again from memory.
+
+## Cost
+
+A few reads of the device for each log every 5 s. A large checkpoint lengthens the rest, by `scrub-bytes-per-second`.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/suspects/small-files-are-never-scrubbed).
+`ScrubTest.aFileThatGoesBadOnEachNodeInTurnCostsNothing`, `DeclaredRestoreTest.andDamageToEachOfItsFilesInTurn`, and the script of this name in `testing/repro`.

@@ -1,24 +1,25 @@
 # unopenable-file-stops-the-node
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Crash or hole;** G1.14, O1.
-- **Trigger:** one closed segment cannot be opened as the node starts. The script takes its permissions away.
-- **Effect:** every start ends with status 70 (`AccessDeniedException`), with both peers intact. 3 starts of 3, in 2 runs of 2.
-- **Control:** the file is missing instead. It is fetched, and the cluster is healthy.
-- **Cause:** `FolderReader.size` (`FolderReader.java:58`) throws on any error but a missing file, from `Recovery.java:94`.
-- **Fix:** count such a part as broken.
+With one closed segment's permissions taken away, every start ended with status 70, beside two intact peers.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+Asking for a file's size threw on any error but a missing file.
 
 ## Fix
 
-None has been tried yet.
+Such a file has an answer of its own, `Files.UNOPENABLE`. A closed segment is fetched again. Any other file of a log counts as a read error, and is given up only once both peers have said that theirs are intact.
+
+## Cost
+
+None is known.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/storage/unopenable-file-stops-the-node.py).
+`FileDiskTest.aFileThatCannotBeOpenedIsNeitherMissingNorAFailure`, and the script of this name in `testing/repro`.

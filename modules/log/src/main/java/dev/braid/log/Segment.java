@@ -35,14 +35,17 @@ public record Segment(
 
     /** Whether the file called {@code actual} holds just that. Off the loop. */
     public boolean isIn(Files files, String actual) {
-      if (files.size(actual) != bytes) {
-        return false;
-      }
+      return files.size(actual) == bytes && hasChecksumFrom(0, files, actual);
+    }
+
+    /** Whether the checksum is that of the file's bytes from there on. */
+    public boolean hasChecksumFrom(long from, Files files, String actual) {
       CRC32C sum = new CRC32C();
-      for (long at = 0; at >= 0 && at < bytes; ) {
+      long at = from;
+      while (at >= 0 && at < bytes) {
         at = digest(files, actual, at, sum);
       }
-      return (int) sum.getValue() == checksum;
+      return at >= 0 && (int) sum.getValue() == checksum;
     }
 
     /** Adds a stretch to the sum, and returns where the next starts, or -1 if it cannot be read. */

@@ -17,6 +17,7 @@ import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimOutbox;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.cluster.Trap;
+import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,6 +44,26 @@ class CopiedHistoryTest {
     cluster.admin().call(new Operation.DrainNode(3, true), Result.Done.class);
     world.runFor(8 * SECOND);
     rollback.send("orders", rollback.ledLogs());
+  }
+
+  @Test
+  void aFolderStaysSetAsideWhenItsNodeLosesItsMetadata() {
+    added.forEach(it -> it.machine().kill());
+    rollback.goBack();
+    world.runFor(8 * SECOND);
+    added.forEach(SimNode::start);
+    cluster.await(
+        "a folder is set aside", () -> cluster.marks().containsKey("node.replica_set_aside"));
+    world.runFor(3 * SECOND);
+    assertThat(cluster.marks()).doesNotContainKey("node.history_copied");
+    for (SimNode node : added) {
+      node.machine().kill();
+      node.machine()
+          .disk()
+          .damage(SimDisk.Damage.FLIPPED_BIT, (_, file) -> file.equals("directory"));
+      node.start();
+    }
+    rollback.assertThatAllIsDelivered("orders");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.braid.sim;
 
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicSettings;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored cluster keeps its new ID whatever befalls a disk, and serves no earlier client. */
@@ -73,6 +75,39 @@ class DeclaredRestoreTest {
     startAll();
 
     assertThatAllAreIn(id);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FLIPPED_BIT", "DELETED", "UNREADABLE"})
+  void andDamageBeforeTheFirstStart(SimDisk.Damage damage) {
+    backUp(1);
+    killAll();
+    long id = Restore.declare(cluster, cluster.nodes());
+    cluster.nodes().getFirst().machine().disk().damage(damage, (_, file) -> file.equals("cluster"));
+    startAll();
+    assertThatAllAreIn(id);
+  }
+
+  @Test
+  void andDamageToEachOfItsFilesInTurn() {
+    backUp(1);
+    long id = restore();
+    for (String file : List.of("directory", "cluster", "cluster-copy")) {
+      damage(cluster.nodes().getFirst(), file);
+      cluster.world().runFor(10 * SECOND);
+    }
+    killAll();
+    startAll();
+    assertThatAllAreIn(id);
+  }
+
+  @Test
+  void aNodeThatCannotReadTheIdDoesNotRunUnderTheOldOne() {
+    backUp(1);
+    killAll();
+    Restore.declare(cluster, cluster.nodes());
+    List.of("cluster", "cluster-copy").forEach(it -> damage(cluster.nodes().getFirst(), it));
+    assertThatThrownBy(this::startAll).hasStackTraceContaining("node/cluster is damaged");
   }
 
   @Test

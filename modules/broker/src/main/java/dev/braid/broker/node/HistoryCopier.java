@@ -6,6 +6,7 @@ import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.WatermarkTable;
 import dev.braid.broker.storage.StoredLanes;
+import dev.braid.log.store.Recovery;
 import dev.braid.log.store.StoredLog;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.MalformedException;
@@ -158,8 +159,9 @@ final class HistoryCopier {
         result -> {
           if (result instanceof Result.Messages(Page live) && live.from() < high) {
             read(
-                _ ->
+                files ->
                     stored
+                        .in(files)
                         .page(lane.id(), live.from())
                         .map(own -> firstId(own).equals(firstId(live))),
                 same -> {
@@ -307,7 +309,7 @@ final class HistoryCopier {
 
   private void markAsCopied() {
     if (state == State.COPYING) {
-      folder.write(ReplicaFolders.COPIED_FILE, 0, new byte[1]);
+      folder.write(Recovery.COPIED_FILE, 0, new byte[1]);
       folder.sync(() -> end(State.COPIED));
     }
   }
@@ -315,8 +317,12 @@ final class HistoryCopier {
   /** One page at most. */
   private void readRecords(long lane, long from, long to, Consumer<List<byte[]>> then) {
     read(
-        _ ->
-            stored.page(lane, from).map(it -> recordsOf(it, to - from)).filter(it -> !it.isEmpty()),
+        files ->
+            stored
+                .in(files)
+                .page(lane, from)
+                .map(it -> recordsOf(it, to - from))
+                .filter(it -> !it.isEmpty()),
         then);
   }
 

@@ -101,8 +101,8 @@ public final class MetadataCache {
               };
           if (saved.isEmpty()) {
             incarnation = Fence.incarnationAbove(0, node.host().random());
-          }
-          if (folder.isInClusterFormat()
+            replicas.folders().findSetAside(() -> save(open));
+          } else if (folder.isInClusterFormat()
               && saved.orElseThrow().image().view().clusterId() == metadata.clusterId()) {
             open.run();
           } else {
@@ -189,6 +189,7 @@ public final class MetadataCache {
     }
     founding.tick(replicas);
     formerVoters.tick(isAnswered() && controller() == node.id());
+    folder.scrub();
     saveIfDue(now);
   }
 

@@ -1,9 +1,11 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.FormerVoters;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.log.store.SmallFile;
+import dev.braid.log.store.SmallFileScrubber;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
 import java.util.Optional;
@@ -18,32 +20,82 @@ final class NodeFolder {
 
   private record OnDisk(
       Optional<MetadataFile.Found<SavedMetadata>> found,
-      long declaredId,
+      Optional<Long> declaredId,
+      boolean idHasItsCopy,
       FormerVoters formerVoters) {}
 
   private final NodeContext node;
   private final Folder folder;
+  private final SmallFileScrubber scrubber;
 
   /** What the {@link ClusterIdFile} says; or 0. */
   private long declaredId;
 
-  /** That of the saved metadata, which is how a node remembers its cluster's; or 0. */
+  /**
+   * That of the saved metadata, which is how a node remembers its cluster's; or 0 if no sound file
+   * has it.
+   */
   private int savedFormat;
 
   private FormerVoters formerVoters = FormerVoters.NONE;
 
+  /** Those that are under way. */
+  private int saves;
+
   NodeFolder(NodeContext node) {
     this.node = node;
     this.folder = node.disk().open(SavedMetadata.FOLDER);
+    this.scrubber =
+        new SmallFileScrubber("node " + node.id(), folder, node.loop(), node.settings().log());
+    scrubber.watch(SavedMetadata.FILE, () -> savedFormat != 0, () -> savedFormat = 0);
+    scrubber.watch(
+        FORMER_VOTERS_FILE,
+        () -> saves == 0 && !formerVoters.equals(FormerVoters.NONE),
+        () -> save(formerVoters));
+    for (String file : ClusterIdFile.FILES) {
+      scrubber.watch(file, () -> saves == 0 && declaredId != 0, this::saveId);
+    }
+  }
+
+  void scrub() {
+    scrubber.tick();
+  }
+
+  private void saveId() {
+    new ClusterIdFile(declaredId).write(folder);
+    sync(() -> {});
+  }
+
+  private void sync(Runnable done) {
+    saves++;
+    folder.sync(
+        () -> {
+          saves--;
+          done.run();
+        });
+  }
+
+  private static WrongFolderException unknownRestore() {
+    return new WrongFolderException(
+        "the file node/cluster is damaged or unreadable, and has no sound copy. It held the ID of a"
+            + " restore. If this node has run since that restore, delete node/cluster and"
+            + " node/cluster-copy. If not, run 'braid cluster restore' on this folder again, with"
+            + " the --id that any other folders were given");
   }
 
   void read(Consumer<Optional<SavedMetadata>> done) {
     folder.read(
         files ->
             new OnDisk(
-                SavedMetadata.find(files), ClusterIdFile.read(files), readFormerVoters(files)),
+                SavedMetadata.find(files),
+                ClusterIdFile.read(files),
+                ClusterIdFile.hasItsCopy(files),
+                readFormerVoters(files)),
         onDisk -> {
-          declaredId = onDisk.declaredId;
+          declaredId = onDisk.declaredId.orElseThrow(NodeFolder::unknownRestore);
+          if (!onDisk.idHasItsCopy) {
+            saveId();
+          }
           formerVoters = onDisk.formerVoters;
           node.peers().fence().keepClusterId(declaredId);
           savedFormat = onDisk.found.map(MetadataFile.Found::format).orElse(0);
@@ -74,7 +126,7 @@ final class NodeFolder {
     formerVoters = latest;
     SmallFile.discardDraft(folder, FORMER_VOTERS_FILE);
     SmallFile.replace(folder, FORMER_VOTERS_FILE, SmallFile.encode(FormerVoters.CODEC, latest));
-    folder.sync(() -> {});
+    sync(() -> {});
   }
 
   void save(SavedMetadata saved, Runnable done) {
@@ -86,6 +138,6 @@ final class NodeFolder {
     }
     savedFormat = node.format().get();
     saved.write(folder, savedFormat);
-    folder.sync(done);
+    sync(done);
   }
 }

@@ -2,10 +2,13 @@ package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.log.store.Recovery;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Files;
+import dev.braid.protocol.port.Folder;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -55,9 +58,6 @@ public final class ReplicaFolders {
     }
   }
 
-  /** In a folder whose messages are all in the log. */
-  static final String COPIED_FILE = "copied";
-
   /** By then the replica has closed its files, and the log has got back its lost lanes. */
   private static final long SETTLE_NANOS = 5 * Clock.SECOND;
 
@@ -78,8 +78,47 @@ public final class ReplicaFolders {
     return all.stream()
         .filter(name -> !setAside.contains(name))
         .flatMap(name -> Name.parse(name).stream())
-        .sorted(Comparator.comparingLong(Name::generation))
+        .sorted(Comparator.comparingLong(Name::generation).thenComparingLong(Name::displacedAt))
         .toList();
+  }
+
+  /**
+   * Asks the folders themselves, when no saved metadata lists them. Nothing then shows that the
+   * earlier of a log's two folders may be deleted, so that is kept too.
+   */
+  void findSetAside(Runnable then) {
+    findSetAside(new ArrayDeque<>(inUse()), then);
+  }
+
+  private void findSetAside(ArrayDeque<Name> rest, Runnable then) {
+    Name name = rest.poll();
+    if (name == null) {
+      then.run();
+      return;
+    }
+    Folder folder = node.disk().open(name.text());
+    folder.read(
+        files -> files.list().contains(Recovery.SET_ASIDE_FILE),
+        marked -> {
+          folder.close(false);
+          if (marked || rest.stream().anyMatch(later -> later.log == name.log)) {
+            setAside.add(name.text());
+          }
+          findSetAside(rest, then);
+        });
+  }
+
+  /** In case the saved metadata is lost. The file is empty, so that a full disk has room for it. */
+  private void mark(String name) {
+    Folder folder = node.disk().open(name);
+    folder.write(Recovery.SET_ASIDE_FILE, 0, new byte[0]);
+    folder.sync(
+        () -> {
+          if (!setAside.contains(name)) {
+            folder.delete(Recovery.SET_ASIDE_FILE); // It has been opened again meanwhile.
+          }
+          folder.close(false);
+        });
   }
 
   void setAside(Name folder) {
@@ -87,19 +126,23 @@ public final class ReplicaFolders {
     node.marks().hit("node.replica_set_aside");
     setAside.add(folder.text());
     unsaved.add(folder);
+    mark(folder.text());
     copyAt = node.nanos() + SETTLE_NANOS;
   }
 
   public static boolean isCopied(Files files) {
-    return files.size(COPIED_FILE) > 0;
+    return files.size(Recovery.COPIED_FILE) > 0;
   }
 
-  /** Once a second. */
-  void tick() {
+  /** Once a second. A copier skips the topics that the metadata lacks, so that must be current. */
+  void tick(boolean controllerAnswers) {
     if (!setAside.isEmpty() && node.nanos() >= copyAt) {
       forgetRemoved();
       for (String folder : setAside) {
-        if (hasMessages(folder) && !copiers.containsKey(folder)) {
+        if (controllerAnswers
+            && node.metadata().version() > 0
+            && hasMessages(folder)
+            && !copiers.containsKey(folder)) {
           copiers.put(folder, new HistoryCopier(node, Name.parse(folder).orElseThrow()));
           copiers.get(folder).start();
         }
@@ -129,6 +172,10 @@ public final class ReplicaFolders {
 
   void load(List<String> saved) {
     setAside.addAll(saved);
+    if (!saved.isEmpty()) {
+      // An earlier release marked none.
+      node.disk().folders().stream().filter(saved::contains).forEach(this::mark);
+    }
   }
 
   void onSaved(List<String> saved) {

@@ -31,11 +31,12 @@ public final class StoredLanes {
   private final List<Segment> segments;
   private final int nextSegment;
   private final Lanes lanes;
-  private final Map<Long, Committed> committed = new HashMap<>();
+  private final Map<Long, Committed> committed;
 
   public StoredLanes(int id, StoredLog log, Files files) {
     Checkpoint checkpoint = log.checkpoint().orElse(Checkpoint.genesis(List.of()));
     this.files = files;
+    this.committed = new HashMap<>();
     this.segments = log.segments();
     this.nextSegment = checkpoint.nextSegment();
     this.lanes = new Lanes(id, checkpoint.state(), checkpoint.format());
@@ -53,6 +54,19 @@ public final class StoredLanes {
             noteCommitted();
           }
         });
+  }
+
+  private StoredLanes(StoredLanes loaded, Files files) {
+    this.files = files;
+    this.committed = loaded.committed;
+    this.segments = loaded.segments;
+    this.nextSegment = loaded.nextSegment;
+    this.lanes = loaded.lanes;
+  }
+
+  /** For a later task, since a running node's {@link Files} serve only the one that got them. */
+  public StoredLanes in(Files others) {
+    return new StoredLanes(this, others);
   }
 
   private void noteCommitted() {

@@ -27,6 +27,10 @@ final class Download {
   private final String draft;
   private final Consumer<Boolean> done;
   private final CRC32C checksum = new CRC32C();
+
+  /** Null unless each chunk is pieced together from all the copies. */
+  private final ChunkVote vote;
+
   private long at;
 
   /** 0 while no answer is due. */
@@ -42,6 +46,35 @@ final class Download {
       Segment.Part part,
       String name,
       Consumer<Boolean> done) {
+    this(context, folder, sources, part, name, null, done);
+  }
+
+  /** Mends a file of which every copy is damaged, this replica's too, but each in other places. */
+  static Download byMajority(
+      ReplicaContext context,
+      Folder folder,
+      List<ReplicaId> peers,
+      Segment.Part part,
+      Consumer<Boolean> done) {
+    return new Download(
+        context,
+        folder,
+        peers,
+        part,
+        part.name(),
+        new ChunkVote(peers.size() + 1, context.host().random()),
+        done);
+  }
+
+  private Download(
+      ReplicaContext context,
+      Folder folder,
+      List<ReplicaId> sources,
+      Segment.Part part,
+      String name,
+      ChunkVote vote,
+      Consumer<Boolean> done) {
+    this.vote = vote;
     this.context = context;
     this.folder = folder;
     this.sources = new ArrayDeque<>(sources);
@@ -53,23 +86,40 @@ final class Download {
   }
 
   private void ask() {
-    if (!over) {
-      askedAt = context.nanos();
-      context.send(sources.element(), new LogMessage.FetchChunk(part.segment(), part.name(), at));
+    if (over) {
+      return;
+    }
+    askedAt = context.nanos();
+    var fetch = new LogMessage.FetchChunk(part.segment(), part.name(), at);
+    if (vote == null) {
+      context.send(sources.element(), fetch);
+    } else {
+      sources.forEach(source -> context.send(source, fetch));
+      folder.read(
+          files -> FileServer.readChunk(files, fetch, part.bytes()),
+          own ->
+              onChunk(context.self(), new LogMessage.Chunk(fetch.file(), fetch.at(), own, false)));
     }
   }
 
   void onChunk(ReplicaId from, LogMessage.Chunk chunk) {
     if (over
         || askedAt == 0
-        || !from.equals(sources.element())
+        || (vote == null && !from.equals(sources.element()))
         || !chunk.file().equals(part.name())
         || chunk.at() != at) {
       return;
     }
-    byte[] bytes = chunk.bytes();
+    if (vote == null) {
+      write(chunk.bytes(), chunk.urgent());
+    } else {
+      vote.add(from, chunk.bytes()).ifPresent(bytes -> write(bytes, false));
+    }
+  }
+
+  private void write(byte[] bytes, boolean urgent) {
     long paceNanos = bytes.length * Clock.SECOND / context.settings().copyBytesPerSecond();
-    long nextAt = askedAt + (chunk.urgent() ? 0 : paceNanos);
+    long nextAt = askedAt + (urgent ? 0 : paceNanos);
     askedAt = 0;
     folder.write(draft, at, bytes);
     checksum.update(bytes);
@@ -80,8 +130,10 @@ final class Download {
     } else if (at == part.bytes() && (int) checksum.getValue() == part.checksum()) {
       folder.rename(draft, name);
       onceSynced(nextAt, () -> finish(true)); // The next file keeps the pace too.
-    } else {
+    } else if (vote == null) {
       onBadCopy();
+    } else {
+      finish(false);
     }
   }
 

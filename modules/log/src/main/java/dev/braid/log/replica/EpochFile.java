@@ -160,6 +160,15 @@ final class EpochFile {
     }
   }
 
+  boolean isSaved() {
+    return own != 0 && writing == 0;
+  }
+
+  /** Its file is damaged. */
+  void saveSoon() {
+    changed = true;
+  }
+
   void whenSaved(Runnable then) {
     save();
     if (writing == 0) {

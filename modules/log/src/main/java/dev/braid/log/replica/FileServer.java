@@ -6,6 +6,7 @@ import dev.braid.log.Segment;
 import dev.braid.log.store.Archive;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -82,19 +83,23 @@ final class FileServer {
             .filter(part -> part.name().equals(fetch.file()))
             .mapToLong(Segment.Part::bytes)
             .sum();
-    int length = fetch.at() < 0 ? 0 : Math.clamp(size - fetch.at(), 0, Download.CHUNK_BYTES);
+
     archive
         .folder()
         .read(
-            files -> {
-              byte[] bytes = new byte[length];
-              return length > 0 && files.read(fetch.file(), fetch.at(), bytes, 0, length)
-                  ? bytes
-                  : new byte[0];
-            },
+            files -> readChunk(files, fetch, size),
             bytes ->
                 context.send(
                     to, new LogMessage.Chunk(fetch.file(), fetch.at(), bytes, isUrgent())));
+  }
+
+  /** Of a file that should have that size. Empty if it cannot be read. */
+  static byte[] readChunk(Files files, LogMessage.FetchChunk fetch, long size) {
+    int length = fetch.at() < 0 ? 0 : Math.clamp(size - fetch.at(), 0, Download.CHUNK_BYTES);
+    byte[] bytes = new byte[length];
+    return length > 0 && files.read(fetch.file(), fetch.at(), bytes, 0, length)
+        ? bytes
+        : new byte[0];
   }
 
   private boolean isUrgent() {

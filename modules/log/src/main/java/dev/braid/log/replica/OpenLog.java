@@ -97,7 +97,7 @@ final class OpenLog implements RaftOwner {
     this.context = context;
     this.tail = tail;
     this.archive = new Archive(bulk, tail, checkpoint, machine);
-    this.scrubber = new Scrubber(context, archive, machine);
+    this.scrubber = new Scrubber(context, tail, archive, machine, owner::onDamage);
     this.server = new FileServer(context, archive, machine, scrubber::suspect);
     this.applier = new Applier(tail, archive, machine, this::onChange, this::onUnreadable);
     this.restartCheck = restartCheck;
@@ -225,6 +225,7 @@ final class OpenLog implements RaftOwner {
     }
     lateTicks = tail.syncDelayNanos() < LATE_SYNC_NANOS ? 0 : Math.min(lateTicks + 1, SLOW_TICKS);
     scrubber.tick(applier.members().all(), space(), leadership != null);
+    scrubber.checkOpenFiles(appliedIndex());
     boolean awaitsCommit =
         raft != null && raft.isLeader() && raft.commitIndex() < tail.last().index();
     server.tick(awaitsCommit ? raft.commitIndex() + 1 : 0);
@@ -244,8 +245,8 @@ final class OpenLog implements RaftOwner {
   }
 
   /**
-   * Only closed segments are scrubbed, and only a new checkpoint replaces a damaged one. On a quiet
-   * log, damage would otherwise gather unseen on every replica until they restart.
+   * Only closed segments are scrubbed whole. On a quiet log, damage would otherwise gather unseen
+   * on every replica until they restart.
    */
   private void closeIfDue() {
     boolean due = tail.openNanos() > MOST_OPEN_NANOS || wouldBeTooLarge(0);

@@ -5,6 +5,10 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
 import dev.braid.log.store.Archive;
+import dev.braid.log.store.Checkpoint;
+import dev.braid.log.store.Recovery;
+import dev.braid.log.store.SmallFileScrubber;
+import dev.braid.log.store.Tail;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
@@ -15,11 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rereads closed segments slowly, and fetches from peers what is damaged or missing. */
+/**
+ * Rereads a replica's files slowly, from the device. A segment that is damaged or missing is
+ * fetched from peers, and a small file is saved again.
+ */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final long REST_NANOS = 10 * Clock.SECOND;
@@ -29,6 +37,10 @@ final class Scrubber {
   private final Archive archive;
 
   private final StateMachine machine;
+  private final Tail tail;
+  private final IntConsumer onOpenSegmentMissing;
+  private final SmallFileScrubber smallFiles;
+  private long checkTailAt;
 
   /** The segments to replace, each with its damaged files. */
   private final Map<Segment, Set<Segment.Part>> toReplace = new LinkedHashMap<>();
@@ -50,11 +62,47 @@ final class Scrubber {
   private CRC32C scrubSum = new CRC32C();
   private long scrubbedBytes;
 
-  Scrubber(ReplicaContext context, Archive archive, StateMachine machine) {
+  Scrubber(
+      ReplicaContext context,
+      Tail tail,
+      Archive archive,
+      StateMachine machine,
+      IntConsumer onOpenSegmentMissing) {
     this.machine = machine;
     this.context = context;
     this.archive = archive;
+    this.tail = tail;
+    this.onOpenSegmentMissing = onOpenSegmentMissing;
     this.scrubAt = context.nanos() + Clock.SECOND;
+    this.checkTailAt = context.nanos() + REST_NANOS;
+    this.smallFiles =
+        new SmallFileScrubber(
+            "log " + context.log(), archive.folder(), context.loop(), context.settings());
+    smallFiles.watch(Checkpoint.FILE, () -> true, archive::saveAgain);
+    smallFiles.watch(
+        Recovery.TERM_FILE, () -> tail.term() > 0 && tail.isTermDurable(), tail::saveTermAgain);
+  }
+
+  void watch(EpochFile epochs) {
+    smallFiles.watch(Recovery.SavedEpochs.FILE, epochs::isSaved, epochs::saveSoon);
+  }
+
+  /** Those that still change. */
+  void checkOpenFiles(long appliedIndex) {
+    smallFiles.tick();
+    if (context.nanos() >= checkTailAt) {
+      checkTailAt = Long.MAX_VALUE;
+      tail.findMissing(
+          archive.folder(),
+          archive.durable().point().index() + 1,
+          appliedIndex,
+          missing -> {
+            checkTailAt = context.nanos() + REST_NANOS;
+            missing
+                .filter(_ -> !archive.isStopped())
+                .ifPresent(it -> onOpenSegmentMissing.accept(it.segment()));
+          });
+    }
   }
 
   void suspect(int number) {
@@ -141,6 +189,8 @@ final class Scrubber {
             context,
             archive,
             source,
+            // Once each peer has been tried alone.
+            attempts % (peers.size() + 1) == peers.size() ? peers : List.of(),
             number,
             damaged,
             machine.rewrites(),
@@ -189,7 +239,7 @@ final class Scrubber {
     archive
         .folder()
         .read(
-            files -> part.digest(files, part.name(), from, sum),
+            files -> part.digest(files.uncached(), part.name(), from, sum),
             next -> {
               scrubbedBytes = next;
               if (archive.isEvicted(part.segment())) {

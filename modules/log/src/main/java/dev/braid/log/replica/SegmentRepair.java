@@ -21,6 +21,10 @@ final class SegmentRepair {
   private final ReplicaContext context;
   private final Archive archive;
   private final ReplicaId source;
+
+  /** If the source's is damaged too, a file is pieced together from their copies and this one's. */
+  private final List<ReplicaId> donors;
+
   private final LogMessage.ListSegments question;
   private final Set<Segment.Part> damaged;
   private final RewriteBudget budget;
@@ -41,6 +45,7 @@ final class SegmentRepair {
       ReplicaContext context,
       Archive archive,
       ReplicaId source,
+      List<ReplicaId> donors,
       int number,
       Set<Segment.Part> damaged,
       RewriteBudget budget,
@@ -49,6 +54,7 @@ final class SegmentRepair {
     this.context = context;
     this.archive = archive;
     this.source = source;
+    this.donors = donors;
     this.question =
         Segment.find(archive.latest().segments(), number)
             .map(it -> new LogMessage.ListSegments(it.number(), it.end()))
@@ -119,6 +125,15 @@ final class SegmentRepair {
       swap.commit(this::end);
       return;
     }
+    Consumer<Boolean> onEnded =
+        copied -> {
+          if (copied) {
+            fetchNext();
+          } else {
+            swap.abandon();
+            end(false);
+          }
+        };
     download =
         new Download(
             context,
@@ -127,11 +142,10 @@ final class SegmentRepair {
             part,
             part.name(),
             copied -> {
-              if (copied) {
-                fetchNext();
+              if (!copied && !donors.isEmpty() && damaged.contains(part)) {
+                download = Download.byMajority(context, archive.folder(), donors, part, onEnded);
               } else {
-                swap.abandon();
-                end(false);
+                onEnded.accept(copied);
               }
             });
   }

@@ -257,6 +257,11 @@ public final class Archive {
     }
   }
 
+  /** Replaces a checkpoint's file that is damaged. */
+  public void saveAgain() {
+    save(latest, List.of(), () -> {});
+  }
+
   private void findStillNeeded(
       List<Segment> old, List<Segment> fresh, Consumer<List<Segment>> done) {
     List<Segment> leaving = old.stream().filter(it -> !fresh.contains(it)).toList();

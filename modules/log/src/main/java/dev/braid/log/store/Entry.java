@@ -11,6 +11,7 @@ import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Files;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -148,6 +149,15 @@ public final class Entry {
     } catch (MalformedException damaged) {
       return Optional.empty();
     }
+  }
+
+  /** A write to a file that was deleted or cut short leaves zeros before it. Off the loop. */
+  boolean isMissingFrom(Files files) {
+    String file = Segment.logFile(segment);
+    byte[] header = new byte[HEADER_BYTES];
+    return files.size(file) < at + length
+        || (files.read(file, at, header, 0, HEADER_BYTES)
+            && Arrays.equals(header, new byte[HEADER_BYTES]));
   }
 
   public Point point() {

@@ -1,5 +1,6 @@
 package dev.braid.log.store;
 
+import dev.braid.log.Segment;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
@@ -8,6 +9,7 @@ import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -66,6 +68,17 @@ public final class SmallFile {
     } catch (OtherFormatException e) {
       throw e.about("the file '" + file + "'");
     }
+  }
+
+  /** Whether a file is there, can be read, and has its checksum. It holds a piece at a time. */
+  public static boolean isSound(Files files, String file) {
+    long size = files.size(file);
+    byte[] stamp = new byte[FORMAT_AT];
+    if (size <= FORMAT_AT || !files.read(file, 0, stamp, 0, stamp.length)) {
+      return false;
+    }
+    var whole = new Segment.Part(0, file, size, ByteBuffer.wrap(stamp).getInt());
+    return whole.hasChecksumFrom(FORMAT_AT, files, file);
   }
 
   /** A crash leaves the old file or the new, and perhaps a draft for {@link #discardDraft}. */

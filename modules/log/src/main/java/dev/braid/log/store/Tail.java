@@ -126,8 +126,36 @@ public final class Tail {
     check(value >= term, "a term never goes back", value, term);
     if (value > term) {
       term = value;
-      SmallFile.replace(folder, Recovery.TERM_FILE, SmallFile.encode(Recovery.TERM, value));
+      writeTerm();
       termWrite = ++writes;
+    }
+  }
+
+  private void writeTerm() {
+    SmallFile.replace(folder, Recovery.TERM_FILE, SmallFile.encode(Recovery.TERM, term));
+  }
+
+  /** Replaces a file that is damaged. */
+  public void saveTermAgain() {
+    writeTerm();
+    writes++;
+    whenDurable(() -> {});
+  }
+
+  /**
+   * Looks for one of these committed entries whose file has been deleted or cut short. Writes to it
+   * would go on succeeding.
+   */
+  public void findMissing(Folder bulk, long from, long to, Consumer<Optional<Entry>> done) {
+    long last = Math.min(to, durableIndex);
+    long first = Math.max(from, base.index() + 1);
+    if (first <= last) {
+      List<Entry> ends = List.of(entry(first), entry(last));
+      bulk.read(
+          files -> ends.stream().filter(it -> it.isMissingFrom(files.uncached())).findFirst(),
+          done);
+    } else {
+      done.accept(Optional.empty());
     }
   }
 

@@ -5,10 +5,13 @@ import java.util.Optional;
 
 /** Blocking reads of a folder, for tasks that run off the loop. */
 public interface Files {
+  /** The size of a file that is there, and cannot be opened. No sound file is as large. */
+  long UNOPENABLE = Integer.MAX_VALUE;
+
   /** In order of name. */
   List<String> list();
 
-  /** -1 if the file is missing. */
+  /** -1 if the file is missing; or {@link #UNOPENABLE}. */
   long size(String file);
 
   /** False if the file is missing, too short or unreadable. */
@@ -20,6 +23,11 @@ public interface Files {
    * never written, which this drops from the page cache.
    */
   void settle(String file);
+
+  /** The same files as a reboot would find them: opened by name, and read from the device. */
+  default Files uncached() {
+    return this;
+  }
 
   /** Says that parts of a file will be read here and there, so that no more need be fetched. */
   default void expectJumps(String file) {}

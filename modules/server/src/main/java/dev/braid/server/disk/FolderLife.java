@@ -3,6 +3,7 @@ package dev.braid.server.disk;
 import dev.braid.protocol.port.Clock;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -77,6 +78,8 @@ final class FolderLife {
         channel.truncate(channel.size() - SHRINK_STEP_BYTES);
         LockSupport.parkNanos(SHRINK_STEP_NANOS);
       }
+    } catch (FileSystemException unopenable) {
+      // It can still be deleted at once.
     }
   }
 

@@ -28,6 +28,7 @@ final class FolderReader implements Files, AutoCloseable {
 
   private final Path folder;
   private final FileDisk disk;
+  private final DeviceReader device;
   private final ByteBuffer window = WINDOWS.get().limit(0);
   private long windowAt;
   private long lastEnd;
@@ -37,6 +38,7 @@ final class FolderReader implements Files, AutoCloseable {
   FolderReader(Path folder, FileDisk disk) {
     this.folder = folder;
     this.disk = disk;
+    this.device = new DeviceReader(folder, this);
   }
 
   @Override
@@ -54,8 +56,8 @@ final class FolderReader implements Files, AutoCloseable {
       return open(file).channel.size();
     } catch (NoSuchFileException missing) {
       return -1;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException unopenable) {
+      return UNOPENABLE;
     }
   }
 
@@ -88,8 +90,18 @@ final class FolderReader implements Files, AutoCloseable {
   }
 
   @Override
+  public Files uncached() {
+    return device;
+  }
+
+  @Override
   public void settle(String file) {
     try {
+      close();
+      disk.openFiles.evict(folder.resolve(file)); // What was kept open may have lost its name.
+      if (size(file) == UNOPENABLE) {
+        return;
+      }
       open(file).channel.force(false);
       Folders.sync(folder);
       Kernel.evict(folder.resolve(file), 0, Long.MAX_VALUE);
@@ -103,7 +115,7 @@ final class FolderReader implements Files, AutoCloseable {
 
   @Override
   public void close() {
-    try {
+    try (device) {
       if (handle != null) {
         handle.close();
       }

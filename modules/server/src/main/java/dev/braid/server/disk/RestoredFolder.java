@@ -9,6 +9,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileOwnerAttributeView;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +54,8 @@ final class RestoredFolder implements AutoCloseable {
 
   Identity identity() {
     Optional<SavedMetadata> saved = await(done -> folder.read(SavedMetadata::read, done));
-    long declared = this.<Long>await(done -> folder.read(ClusterIdFile::read, done));
+    long declared =
+        this.<Optional<Long>>await(done -> folder.read(ClusterIdFile::read, done)).orElse(0L);
     return saved
         .map(
             it ->
@@ -78,11 +80,13 @@ final class RestoredFolder implements AutoCloseable {
     giveFilesToOwner();
   }
 
-  /** Root may declare the restore, and a node that could not read the file would ignore it. */
+  /** Root may declare the restore, and a node that could not read the files would not start. */
   private void giveFilesToOwner() throws IOException {
     Path parent = path.resolve(SavedMetadata.FOLDER);
     UserPrincipal owner = Files.getOwner(parent);
-    for (Path file : List.of(parent.resolve(ClusterIdFile.FILE), path.resolve(DataFolder.LOCK))) {
+    List<Path> written = new ArrayList<>(List.of(path.resolve(DataFolder.LOCK)));
+    ClusterIdFile.FILES.forEach(name -> written.add(parent.resolve(name)));
+    for (Path file : written) {
       var view =
           Files.getFileAttributeView(file, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS);
       if (!view.getOwner().equals(owner)) {

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -141,6 +143,73 @@ class FileDiskTest {
         Arena arena = Arena.ofConfined()) {
       assertThat(file.map(FileChannel.MapMode.READ_ONLY, 0, 1 << 20, arena).isLoaded()).isFalse();
     }
+  }
+
+  @Test
+  void aDeletedFileIsMissedThoughItIsStillOpen() throws IOException {
+    write(folder, "a", "payments");
+    sync(folder);
+    Files.delete(root.resolve("log/a"));
+    assertThat(this.<Long>read(files -> files.uncached().size("a"))).isEqualTo(-1);
+    long settled =
+        read(
+            files -> {
+              files.settle("a");
+              return files.size("a");
+            });
+    assertThat(settled).isEqualTo(-1);
+  }
+
+  /** Root can open any file, but no folder. */
+  @Test
+  void aFileThatCannotBeOpenedIsNeitherMissingNorAFailure() throws IOException {
+    Files.createDirectories(root.resolve("log/a"));
+    long size =
+        read(
+            files -> {
+              files.settle("a");
+              return files.size("a");
+            });
+    assertThat(size).isEqualTo(dev.braid.protocol.port.Files.UNOPENABLE);
+    assertThat(this.<Long>read(files -> files.uncached().size("a"))).isEqualTo(size);
+    assertThat(text("a")).isEqualTo("-");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anUncachedReadLeavesNothingInThePageCache() throws IOException {
+    assumeTrue(List.of("ext4", "xfs").contains(Files.getFileStore(root).type()));
+    folder.write("a", 0, new byte[1 << 20]);
+    sync(folder);
+    boolean read =
+        read(
+            files -> {
+              files.settle("a");
+              return files.uncached().readAll("a").isPresent();
+            });
+    assertThat(read).isTrue();
+    try (FileChannel file = FileChannel.open(root.resolve("log/a"));
+        Arena arena = Arena.ofConfined()) {
+      assertThat(file.map(FileChannel.MapMode.READ_ONLY, 0, 1 << 20, arena).isLoaded()).isFalse();
+    }
+  }
+
+  @Test
+  void uncachedReadsMayBeginAndEndAnywhere() {
+    Random random = new Random(1);
+    byte[] model = new byte[700_001];
+    random.nextBytes(model);
+    folder.write("a", 0, model);
+    sync(folder);
+    for (int i = 0; i < 50; i++) {
+      int at = random.nextInt(model.length);
+      byte[] got = new byte[i % 5 == 0 ? model.length - at : random.nextInt(model.length - at)];
+      assertThat(this.<Boolean>read(files -> files.uncached().read("a", at, got, 0, got.length)))
+          .isTrue();
+      assertThat(got).isEqualTo(Arrays.copyOfRange(model, at, at + got.length));
+    }
+    assertThat(this.<Boolean>read(files -> files.uncached().read("a", 700_000, new byte[2], 0, 2)))
+        .isFalse();
   }
 
   @Test
