@@ -69,9 +69,9 @@ final class BlockingAdmin implements Admin {
   public List<NodeReport> inspect(ClusterView view) {
     List<CompletableFuture<Result>> answers =
         view.nodes().stream()
-            .map(
-                node ->
-                    start(only(node.info().address()), new Operation.Inspect(), INSPECT_TIMEOUT))
+            // Of any cluster or none: a report names its own, and health tells of such nodes.
+            .map(node -> new Contact(List.of(node.info().address()), contact.token()))
+            .map(node -> start(node, new Operation.Inspect(), INSPECT_TIMEOUT))
             .toList();
     List<Result> results = answers.stream().map(BlockingAdmin::await).toList();
     if (results.stream().noneMatch(Result.Report.class::isInstance)) {
@@ -332,7 +332,7 @@ final class BlockingAdmin implements Admin {
   }
 
   private Contact only(Address node) {
-    return new Contact(List.of(node), contact.token());
+    return contact.withSeeds(List.of(node));
   }
 
   /** The principal under which this client would produce to the topic. */

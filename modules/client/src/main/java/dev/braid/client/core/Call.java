@@ -87,13 +87,14 @@ public final class Call implements Link.Listener {
 
   private void ask(Address address) {
     asked = address;
-    begin(new Link(host, contact, 0, Ids.NO_NODE, address, this));
+    begin(new Link(host, contact, contact.clusterId().get(), Ids.NO_NODE, address, this));
   }
 
   /** If the node did not answer last time, the one that named it carries the call there. */
   private void follow(Result.Redirect redirect) {
     if (unreachable.remove(redirect.address())) {
-      Link tunnel = new Link(host, contact, 0, redirect.node(), asked, this);
+      Link tunnel =
+          new Link(host, contact, contact.clusterId().get(), redirect.node(), asked, this);
       tunnel.tunnelThrough(welcomedBy);
       begin(tunnel);
     } else {
@@ -124,7 +125,9 @@ public final class Call implements Link.Listener {
   public void onReply(Link from, Reply reply) {
     if (reply instanceof Reply.Welcome welcome) {
       welcomedBy = from.isTunnel() ? welcomedBy : welcome.node();
-      if (awaitsWelcome) {
+      if (!contact.bindTo(welcome.clusterId())) {
+        from.abandon(); // It was dialled before another call's welcome named the cluster.
+      } else if (awaitsWelcome) {
         sendIfAgreed();
       }
     } else if (reply instanceof Reply.Goodbye goodbye) {

@@ -15,6 +15,7 @@ public final class FakeHost implements Loop, Connection {
   public final Queue<Runnable> tasks = new ArrayDeque<>();
   public final Queue<Runnable> timers = new ArrayDeque<>();
   public final List<Connection.Listener> dialled = new ArrayList<>();
+  public final List<byte[]> sent = new ArrayList<>();
   public final Host host = new Host(this, this::dial, new Random(1));
   public long now = 1;
   public boolean costly;
@@ -59,7 +60,9 @@ public final class FakeHost implements Loop, Connection {
   }
 
   @Override
-  public void send(byte[] frame) {}
+  public void send(byte[] frame) {
+    sent.add(frame);
+  }
 
   @Override
   public boolean isWritable() {

@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.LaneInfo;
@@ -28,13 +29,13 @@ public final class SimAdmin {
   private final World world;
   private final Machine machine;
   private final Host host;
-  private final Contact contact;
+  private final List<Address> seeds;
 
-  SimAdmin(World world, Machine machine, Contact contact) {
+  SimAdmin(World world, Machine machine, List<Address> seeds) {
     this.world = world;
     this.machine = machine;
     this.host = machine.boot();
-    this.contact = contact;
+    this.seeds = seeds;
   }
 
   public Machine machine() {
@@ -43,7 +44,8 @@ public final class SimAdmin {
 
   /** Returns at once, so that a fault can strike while the operation is under way. */
   public void start(Operation operation, Consumer<Result> done) {
-    host.loop().execute(() -> Call.start(host, contact, operation, TIMEOUT_NANOS, done));
+    host.loop()
+        .execute(() -> Call.start(host, new Contact(seeds, ""), operation, TIMEOUT_NANOS, done));
   }
 
   /** Swears that a node's disk is not an old copy. Returns at once. */

@@ -68,7 +68,7 @@ public final class SimCluster {
   private final List<Machine> clients = new ArrayList<>();
   private final List<SimProducer> producers = new ArrayList<>();
   private final List<SimGroup> groups = new ArrayList<>();
-  private final Contact contact;
+  private final List<Address> clientSeeds;
   private final SimAdmin admin;
   private final Health health = new Health(nodes);
 
@@ -86,8 +86,8 @@ public final class SimCluster {
       seeds.add(founders.getLast().address());
     }
     founders.forEach(machine -> enrol(machine, size));
-    this.contact = new Contact(seeds, "");
-    this.admin = new SimAdmin(world, client("admin"), contact);
+    this.clientSeeds = seeds;
+    this.admin = new SimAdmin(world, client("admin"), seeds);
   }
 
   /** With the default settings, in {@link World#scripted()}. */
@@ -201,7 +201,7 @@ public final class SimCluster {
 
   /** An empty table, with no copy of its named producer running yet. */
   public SimOutbox outbox(String topic, String name) {
-    return new SimOutbox(this, contact, topic, name);
+    return new SimOutbox(this, newContact(), topic, name);
   }
 
   /** Returns at once. Its clock is up to an hour off. */
@@ -213,7 +213,7 @@ public final class SimCluster {
 
   /** On one of {@link #client}'s machines. */
   public SimProducer startProducer(Machine machine, String topic, ProducerOptions options) {
-    producers.add(new SimProducer(machine, contact, history, topic, options));
+    producers.add(new SimProducer(machine, newContact(), history, topic, options));
     return producers.getLast();
   }
 
@@ -221,7 +221,7 @@ public final class SimCluster {
   public SimProducer producerOf(String principal, String topic) {
     Machine machine = client(principal + clients().size());
     machine.certify(principal);
-    Contact proved = new Contact(contact.seeds(), "", "secret" + producers.size());
+    Contact proved = new Contact(clientSeeds, "", "secret" + producers.size());
     producers.add(new SimProducer(machine, proved, history, topic, ProducerOptions.DEFAULT));
     await("the producer has its map", producers.getLast()::isReady);
     return producers.getLast();
@@ -251,7 +251,7 @@ public final class SimCluster {
   /** One that may batch, and have several calls under way. */
   public SimWorker worker(SimGroup group, HandlerLimits limits) {
     SimWorker worker =
-        new SimWorker(client("w" + clients.size()), contact, group, limits, world.now());
+        new SimWorker(client("w" + clients.size()), newContact(), group, limits, world.now());
     worker.watchContactWith(nodes, world);
     return worker;
   }
@@ -379,5 +379,9 @@ public final class SimCluster {
 
   public World world() {
     return world;
+  }
+
+  private Contact newContact() {
+    return new Contact(clientSeeds, "");
   }
 }

@@ -264,7 +264,7 @@ public final class WorkerCore implements Link.Listener {
       return;
     }
     checkGroupAt = loop.nanos() + Limits.LEASE_NANOS;
-    Contact anyNode = new Contact(links.addresses(), contact.token());
+    Contact anyNode = contact.withSeeds(links.addresses());
     Call.start(
         host,
         anyNode,
