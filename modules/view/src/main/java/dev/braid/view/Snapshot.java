@@ -55,6 +55,7 @@ public final class Snapshot {
       for (OfReplica replica : report.replicas()) {
         Leader rival = leaders.get(replica.log());
         if (replica.role() == Role.LEADER
+            && isFollowed(replica)
             && (rival == null || rival.replica.term() < replica.term())) {
           leaders.put(replica.log(), new Leader(report.node(), replica));
         }
@@ -65,6 +66,29 @@ public final class Snapshot {
           .filter(lane -> Integer.valueOf(report.node()).equals(leaderOf(Ids.logOf(lane.lane()))))
           .forEach(lane -> lanes.put(lane.lane(), lane));
     }
+  }
+
+  /**
+   * Whether most of its log's voters have reported its term. If so, no later leader had been
+   * elected when they were asked. A deposed leader's own word proves nothing.
+   */
+  private boolean isFollowed(OfReplica leader) {
+    return view.log(leader.log())
+        .map(log -> log.voters().isEmpty() ? log.wanted() : log.voters())
+        .map(
+            voters ->
+                2
+                        * voters.stream()
+                            .filter(it -> inTermOf(leader, it.node()).findAny().isPresent())
+                            .count()
+                    > voters.size())
+        .orElse(true);
+  }
+
+  private Stream<OfReplica> inTermOf(OfReplica leader, int node) {
+    return report(node).stream()
+        .flatMap(report -> report.replicas().stream())
+        .filter(own -> own.log() == leader.log() && own.term() == leader.term());
   }
 
   /**
@@ -225,16 +249,18 @@ public final class Snapshot {
   }
 
   private boolean takesPart(int node, OfReplica leader) {
-    return report(node).stream()
-        .flatMap(report -> report.replicas().stream())
-        .filter(own -> own.log() == leader.log() && own.term() == leader.term())
+    return inTermOf(leader, node)
         .anyMatch(own -> own.role() == Role.FOLLOWER || own.role() == Role.LEADER);
   }
 
-  /** Whether some leader of the topic's lanes did not answer, or may not tell of them. */
+  /**
+   * Whether some leader of the topic's lanes did not answer, or may not tell of them; or has sealed
+   * one whose children the directory lacks.
+   */
   public boolean lacksReportsOf(TopicInfo topic) {
     return lanesOf(topic).stream().anyMatch(lane -> leader(lane.log()).isEmpty())
-        || view.openLanes(topic.id()).stream().anyMatch(lane -> activity(lane.id()).isEmpty());
+        || view.openLanes(topic.id()).stream()
+            .anyMatch(lane -> activity(lane.id()).map(OfLane::sealed).orElse(true));
   }
 
   Collection<OfLane> activities() {

@@ -28,7 +28,7 @@ public record TopicRow(
 
   public static TopicRow of(Snapshot now, TopicInfo topic) {
     List<OfLane> lanes =
-        now.lanesOf(topic).stream().flatMap(lane -> now.activity(lane.id()).stream()).toList();
+        now.laneIdsOf(topic).stream().flatMap(lane -> now.activity(lane).stream()).toList();
     TopicSettings settings = topic.settings();
     return new TopicRow(
         topic.name(),

@@ -51,12 +51,36 @@ class ViewsTest {
   @Test
   void lagComesFromTheNewestLeaderAndNamesTheParentThatIsAwaited() {
     Snapshot now =
-        new Snapshot(view(3), List.of(report(2, Role.LEADER, 2), report(1, Role.LEADER, 1)));
+        new Snapshot(
+            view(3),
+            List.of(
+                report(2, Role.LEADER, 2), report(1, Role.LEADER, 1), report(3, Role.FOLLOWER, 2)));
     GroupLag lag = GroupLag.of(now, TOPIC, GROUP);
     assertThat(lag.group().lagMessages()).isEqualTo(2 * 200);
     assertThat(lag.group().lagSeconds()).isEqualTo(2.5);
     assertThat(lag.lanes()).extracting(GroupLag.InLane::lane).containsExactly(30_001L, 40_001L);
     assertThat(lag.lanes().getLast().waitingFor()).containsExactly(30_001L);
+  }
+
+  @Test
+  void aLeaderThatNoMajorityFollowsIsNotBelieved() {
+    Snapshot now =
+        new Snapshot(view(3), List.of(report(1, Role.LEADER, 1), report(3, Role.FOLLOWER, 2)));
+
+    assertThat(TopicRow.of(now, TOPIC).partial()).isTrue();
+    assertThat(GroupLag.of(now, TOPIC, GROUP).text()).contains("0 or more");
+  }
+
+  @Test
+  void childrenThatTheDirectoryLacksAreCountedAndMayNotBeAll() {
+    ClusterView all = view(1);
+    var early =
+        new ClusterView(
+            1, 1, all.nodes(), all.logs(), all.topics(), all.groups(), List.of(ROOT), List.of());
+    TopicRow row = TopicRow.of(new Snapshot(early, List.of(report(1, Role.LEADER, 1))), TOPIC);
+
+    assertThat(row.messages()).isEqualTo(4 * 500);
+    assertThat(row.partial()).isTrue();
   }
 
   @Test
