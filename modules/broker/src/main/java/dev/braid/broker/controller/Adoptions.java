@@ -55,10 +55,14 @@ final class Adoptions {
    * the change. Those carry its version, and drop nothing by an older one.
    */
   OptionalInt firstLogBehind(ClusterMetadata.Unconfirmed change) {
+    return firstLogBehind(change.topic(), change.version());
+  }
+
+  OptionalInt firstLogBehind(int topic, long version) {
     return metadata.lineage().lanes().stream()
-        .filter(lane -> lane.topic() == change.topic())
+        .filter(lane -> lane.topic() == topic)
         .mapToInt(LaneInfo::log)
-        .filter(log -> withSealsKnown.getOrDefault(log, 0L) < change.version())
+        .filter(log -> withSealsKnown.getOrDefault(log, 0L) < version)
         .findFirst();
   }
 

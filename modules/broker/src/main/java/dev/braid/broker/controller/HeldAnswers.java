@@ -1,6 +1,7 @@
 package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
@@ -60,10 +61,31 @@ final class HeldAnswers {
     } else if (operation instanceof Operation.SetRole set && set.role() == TopicRole.FENCED) {
       long version = metadata.catalogVersion();
       return () -> notEverywhere("fenced", version);
+    } else if (operation instanceof Operation.PassStuck pass) {
+      return untilLogsOf(pass.topic());
+    } else if (operation instanceof Operation.SetDeadLetters set) {
+      return untilLogsOf(set.topic());
     }
     Optional<ClusterMetadata.Unconfirmed> change = unconfirmed(operation);
     return () ->
         change.flatMap(it -> metadata.unconfirmed(it.topic(), it.group())).map(this::notAdopted);
+  }
+
+  /** The topic's logs act on the old setting until they have adopted the catalog as it is now. */
+  private Supplier<Optional<Result>> untilLogsOf(String topic) {
+    int id = metadata.topic(topic).map(TopicInfo::id).orElse(0);
+    long version = metadata.catalogVersion();
+    return () ->
+        adoptions.firstLogBehind(id, version).stream()
+            .<Result>mapToObj(
+                log ->
+                    Result.Failed.of(
+                        Problem.Code.UNAVAILABLE,
+                        "log "
+                            + log
+                            + " has yet to adopt the change, and goes by the old setting until it"
+                            + " has"))
+            .findFirst();
   }
 
   private Optional<ClusterMetadata.Unconfirmed> unconfirmed(Operation operation) {

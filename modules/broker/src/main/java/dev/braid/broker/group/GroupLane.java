@@ -63,6 +63,7 @@ final class GroupLane {
   /** Whether the lane is sealed, and this node's metadata lets the group pass stuck sub-keys. */
   boolean mayPass() {
     return lane.isSealed()
+        && context.metadata().version() >= lane.birth().knownVersion()
         && context
             .metadata()
             .group(group.topic(), group.name())

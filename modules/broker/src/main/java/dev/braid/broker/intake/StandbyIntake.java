@@ -1,6 +1,5 @@
 package dev.braid.broker.intake;
 
-import dev.braid.broker.lane.Batch;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.StandbyLanes;
@@ -61,12 +60,7 @@ public final class StandbyIntake {
             new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic is fenced at this site"));
   }
 
-  /** It answers after a commit, so a deposed leader does not. */
-  public void answer(Operation.OnLog question, Consumer<Result> done) {
-    context.proposals().hurry(Batch.NOTHING, _ -> done.accept(answerTo(question)));
-  }
-
-  private Result answerTo(Operation.OnLog question) {
+  public Result answerTo(Operation.OnLog question) {
     return switch (question) {
       case Operation.ExportNumbers export -> numbers(export, PRODUCERS_PER_PAGE);
       case Operation.InspectLanes _ ->

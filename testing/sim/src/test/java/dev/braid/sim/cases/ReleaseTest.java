@@ -3,18 +3,24 @@ package dev.braid.sim.cases;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.client.core.Call;
+import dev.braid.client.core.Contact;
 import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimWorker;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator releases a parked order, beside a limit on lag, a merge or a quota. */
 class ReleaseTest {
@@ -73,6 +79,36 @@ class ReleaseTest {
     assertThat(merge.order).allMatch(ledger::hasHandled);
     assertThat(shop.cursorOf(merge.child).parked()).isEmpty();
     shop.close();
+  }
+
+  /** Whichever of its frames is late, and however little. */
+  @ParameterizedTest(name = "after {0} of its frames, the rest are {1} ms late")
+  @CsvSource({"0, 20000", "1, 20000", "1, 1800"})
+  void aDiscardThatTimedOutDropsNothingAfterALaterRelease(int prompt, int lateMillis) {
+    LaneInfo lane = shop.startingLanes.getFirst();
+    List<Sent> order = park(lane, 5);
+    ledger.rejectOn(delivery -> delivery.message().subKey().equals("bad"));
+    NodeReport.OfCursor cursor = shop.cursorOf(lane);
+    var discard =
+        new Operation.ReleaseSubKey(lane.id(), cursor.group(), cursor.parked().getFirst().id(), 3);
+    shop.cluster
+        .aim()
+        .atRequest(Request.Call.class, it -> it.operation().equals(discard))
+        .skipping(prompt)
+        .hold(lateMillis * MILLISECOND)
+        .always();
+    Host host = shop.cluster.client("operator").boot();
+    var leader = new Contact(List.of(shop.cluster.leaderOf(lane.log()).machine().address()), "");
+    host.loop().execute(() -> Call.start(host, leader, discard, 40 * MILLISECOND, _ -> {}));
+    shop.run(0.05);
+
+    assertThat(release(lane)).isEqualTo(new Result.Done());
+    shop.run(30);
+    ledger.throwOn(_ -> false);
+    assertThat(release(lane)).isEqualTo(new Result.Done());
+    shop.run(5);
+
+    assertThat(order).allMatch(ledger::hasHandled);
   }
 
   @Test

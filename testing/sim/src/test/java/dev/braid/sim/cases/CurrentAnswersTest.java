@@ -1,0 +1,77 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An answer lacks nothing that was saved before the question, and follows the effect. */
+class CurrentAnswersTest {
+  private final Shop shop = Shop.byHand(3, 1);
+  private final LaneInfo lane = shop.startingLanes.getFirst();
+
+  @Test
+  void aDeposedLeaderDoesNotSayWhereALaneEnds() {
+    SimNode old = shop.cluster.leaderOf(lane.log());
+    RawClient reader = new RawClient(shop.cluster, "reader", old).greet();
+    shop.run(0.1);
+    old.machine().suspend();
+    shop.world
+        .network()
+        .partition(
+            List.of(old.machine()),
+            shop.cluster.nodes().stream().filter(it -> it != old).map(SimNode::machine).toList());
+    List<Sent> sends = shop.everyone().burst(100).sends();
+    shop.cluster.await(
+        "its successor has saved them", () -> sends.stream().allMatch(Sent::isSaved));
+    List<Result> answers = new ArrayList<>();
+    reader.onReply = reply -> answers.add(((Reply.Answer) reply).result());
+
+    reader.send(new Request.Call(1, new Operation.LocateTimes(lane.id(), 0, Long.MAX_VALUE)));
+    reader.send(new Request.Call(2, new Operation.ReadLane(lane.id(), Range.ALL, 0)));
+    reader.send(new Request.Call(3, new Operation.SearchLane(lane.id(), Range.ALL, 0, 100)));
+    shop.run(0.1);
+    old.machine().resume();
+    shop.run(10);
+
+    assertThat(answers)
+        .hasSize(3)
+        .doesNotHaveAnyElementsOfTypes(Result.Extent.class, Result.Messages.class);
+  }
+
+  @Test
+  void aGroupsSettingIsNotAnsweredUntilItsLogsHaveIt() {
+    shop.ledger(1, SECOND / 1000);
+    var unheard =
+        shop.cluster
+            .aim()
+            .atPeerFrame(
+                frame ->
+                    PeerMessage.CODEC.decode(frame.bytes()) instanceof PeerMessage.OfLog it
+                        && it.log() != Ids.CONTROLLER_LOG)
+            .drop()
+            .always();
+    List<Operation> changes =
+        List.of(
+            new Operation.PassStuck(Shop.TOPIC, "ledger", false),
+            new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "letters", 5));
+
+    assertThat(changes)
+        .allSatisfy(it -> assertThat(shop.admin.call(it)).asString().contains("yet to adopt"));
+    unheard.disarm();
+    assertThat(changes)
+        .allSatisfy(it -> assertThat(shop.admin.call(it)).isEqualTo(new Result.Done()));
+  }
+}
