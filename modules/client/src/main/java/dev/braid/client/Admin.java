@@ -67,6 +67,13 @@ public interface Admin extends AutoCloseable {
    */
   void deleteTopic(String topic);
 
+  /**
+   * The same, but it is refused if a group has unread messages or parked sub-keys, if there are
+   * messages and no group, or if some log does not say. Sends wait while the cluster decides. It
+   * needs the cluster to be in format 5.
+   */
+  void deleteTopicIfRead(String topic);
+
   /** Creates the group, unless it exists. */
   void ensureGroup(String topic, String group, GroupSettings settings);
 
@@ -77,6 +84,9 @@ public interface Admin extends AutoCloseable {
   void seekGroup(String topic, String group, Duration age);
 
   void deleteGroup(String topic, String group);
+
+  /** As {@link #deleteTopicIfRead}, for one group. */
+  void deleteGroupIfRead(String topic, String group);
 
   /**
    * Gives a group a dead-letter topic, for life. It must keep its messages for ever, as one that

@@ -120,6 +120,11 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void deleteTopicIfRead(String topic) {
+    call(new Operation.DeleteTopic(topic, true), Result.Done.class);
+  }
+
+  @Override
   public void ensureGroup(String topic, String group, GroupSettings settings) {
     call(new Operation.EnsureGroup(topic, group, settings), Result.Done.class);
   }
@@ -140,6 +145,11 @@ final class BlockingAdmin implements Admin {
   @Override
   public void deleteGroup(String topic, String group) {
     call(new Operation.DeleteGroup(topic, group), Result.Done.class);
+  }
+
+  @Override
+  public void deleteGroupIfRead(String topic, String group) {
+    call(new Operation.DeleteGroup(topic, group, true), Result.Done.class);
   }
 
   @Override

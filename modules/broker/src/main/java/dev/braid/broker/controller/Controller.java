@@ -160,6 +160,12 @@ public final class Controller implements StateMachine {
     }
   }
 
+  public void onUnread(PeerMessage.Unread unread) {
+    if (leader != null) {
+      leader.deletes.hear(unread);
+    }
+  }
+
   public void onOffer(PeerMessage.Offer offer) {
     if (leader != null) {
       leader.onOffer(offer);

@@ -66,6 +66,7 @@ final class ControllerLeader {
   private final int foundingNodes;
   private final Adoptions adoptions;
   final StartTimes starts;
+  final GuardedDeletes deletes;
   final RefusedNodes refused = new RefusedNodes();
   private final Liveness liveness;
   private final Broadcast broadcast;
@@ -125,6 +126,7 @@ final class ControllerLeader {
     this.loadShares = new LoadShares(node);
     this.adoptions = new Adoptions(metadata);
     this.starts = new StartTimes(node, metadata, replica.term());
+    this.deletes = new GuardedDeletes(node, metadata, this::propose);
     this.held = new HeldAnswers(node.loop(), metadata, adoptions);
     this.liveness = new Liveness(metadata, node.nanos());
     this.broadcast = new Broadcast(node, metadata, liveness);
@@ -276,6 +278,7 @@ final class ControllerLeader {
       changes.addAll(review());
       confirmationsDue = true;
     }
+    changes.addAll(changes.isEmpty() ? deletes.reopenings() : List.of());
     List<Receipts.Receipt> outcomes = new ArrayList<>();
     while (changes.isEmpty() && !requests.isEmpty()) {
       Asked asked = requests.poll();
@@ -361,7 +364,8 @@ final class ControllerLeader {
             ? new FormatUpgrade(node, metadata, liveness).decide(format)
             : new Decisions(metadata, asked.start, asked.tenant, node.clock().millis())
                 .decide(asked.operation);
-    var decision = lostChanges.permit(uses.permit(wanted));
+    var decision =
+        lostChanges.permit(uses.permit(deletes.permit(asked.operation, asked.ticket, wanted)));
     asked
         .ticket
         .map(it -> Receipts.Receipt.of(it, decision.result()))
@@ -477,6 +481,7 @@ final class ControllerLeader {
   void onDeposed() {
     deposed = true;
     broadcast.stop();
+    deletes.stop();
     answers.forEach(Runnable::run);
     held.releaseAll();
     requests.forEach(asked -> asked.done.accept(interrupted()));

@@ -52,7 +52,9 @@ final class HeldAnswers {
 
   /** What the operation's answer must wait for, be it of this attempt or of an earlier one. */
   private Supplier<Optional<Result>> obstacleTo(Operation operation, Result result) {
-    if (operation instanceof Operation.DeleteTopic) {
+    if (operation instanceof Operation.DeleteTopic
+        && (result instanceof Result.Done
+            || Result.problemOf(result).code() == Problem.Code.UNKNOWN_TOPIC)) {
       // Even if it found no topic, since an earlier delete may still be waiting for a log.
       long version = metadata.catalogVersion();
       return () -> notEverywhere("deleted", version);

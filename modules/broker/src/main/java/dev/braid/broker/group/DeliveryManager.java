@@ -80,7 +80,7 @@ public final class DeliveryManager {
     this.leases = new LeaseRenewer(context, balancer);
   }
 
-  private LaneDelivery deliveryOf(long lane, int group) {
+  LaneDelivery deliveryOf(long lane, int group) {
     return byLane.getOrDefault(lane, Map.of()).get(group);
   }
 

@@ -118,6 +118,11 @@ final class Lag {
         && context.logMillis() - groupLane.lane.index().millisAt(next) > BEHIND_MILLIS;
   }
 
+  /** Exact, where {@link #messages} is an estimate. */
+  boolean isAnySliceOwed() {
+    return slices.senders().stream().anyMatch(it -> nextOf(it) < groupLane.lane.end());
+  }
+
   long messages() {
     List<SliceSender> senders = slices.senders();
     double total = senders.stream().mapToDouble(sender -> sender.share.value()).sum();

@@ -73,7 +73,9 @@ public final class Imports {
     }
     String overQuota = quotas.objection(lane, 0, true);
     long queued = context.proposals().queuedBytes();
-    if (overQuota != null) {
+    if (lane.isTopicClosing()) {
+      return unavailable(Intake.CLOSING);
+    } else if (overQuota != null) {
       return unavailable(overQuota);
     } else if (context.replica().availableBytes() <= queued + bytesOf(request)) {
       return unavailable("the disks of log " + context.log() + " are full");

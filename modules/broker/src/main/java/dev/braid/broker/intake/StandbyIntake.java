@@ -140,6 +140,8 @@ public final class StandbyIntake {
           yield resultOf(StandbyLanes.Outcome.NOT_WRITABLE);
         } else if (!isSound(copy, lane.info().range())) {
           yield Imports.invalid("a copy is malformed, or does not belong in lane " + lane.id());
+        } else if (lane.isTopicClosing()) {
+          yield Imports.unavailable(Intake.CLOSING);
         }
         String overQuota = quotas.objection(lane, 0, true);
         yield overQuota == null ? null : Imports.unavailable(overQuota);

@@ -1,8 +1,12 @@
 package dev.braid.cli.command;
 
+import static dev.braid.protocol.wire.Operation.DeleteTopic.UNREAD;
+
 import dev.braid.client.Admin;
+import dev.braid.client.BraidException;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.wire.Problem;
 import dev.braid.view.GroupLag;
 import dev.braid.view.Snapshot;
 import dev.braid.view.TopicRow;
@@ -15,7 +19,10 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
-/** Refuses to delete a topic or a group that has unread messages, or may have. */
+/**
+ * Refuses to delete a topic or a group that has unread messages, or may have. The cluster decides
+ * that, as part of the delete. Reports are looked at first, since they can say how much is unread.
+ */
 final class DeleteGuard {
   /** A lane or a group that was made a moment ago is not yet in its leader's report. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -24,7 +31,7 @@ final class DeleteGuard {
 
   private record Objection(boolean certain, String text) {
     static Stream<Objection> unknown(String why) {
-      return Stream.of(new Objection(false, "it may have unread messages: " + why));
+      return Stream.of(new Objection(false, UNREAD + why));
     }
 
     static Stream<Objection> unread(String text) {
@@ -38,11 +45,19 @@ final class DeleteGuard {
   boolean force;
 
   void deleteTopic(Admin admin, String topic) {
-    check(admin, topic, "topic " + topic, DeleteGuard::ofTopic);
-    admin.deleteTopic(topic);
+    if (force) {
+      admin.deleteTopic(topic);
+    } else {
+      check(admin, topic, "topic " + topic, DeleteGuard::ofTopic);
+      delete("topic " + topic, () -> admin.deleteTopicIfRead(topic));
+    }
   }
 
   void deleteGroup(Admin admin, String topic, String group) {
+    if (force) {
+      admin.deleteGroup(topic, group);
+      return;
+    }
     check(
         admin,
         topic,
@@ -51,22 +66,36 @@ final class DeleteGuard {
             now.groupsOf(found)
                 .filter(it -> it.name().equals(group))
                 .flatMap(it -> ofGroup(now, found, it)));
-    admin.deleteGroup(topic, group);
+    delete("group " + group, () -> admin.deleteGroupIfRead(topic, group));
+  }
+
+  private static void delete(String what, Runnable ifRead) {
+    try {
+      ifRead.run();
+    } catch (BraidException e) {
+      if (e.code() == Problem.Code.UNSUPPORTED_VERSION) {
+        throw refusal(
+            what,
+            "a message could arrive as it is deleted, until 'braid cluster upgrade' has been run."
+                + " None is unread now");
+      }
+      throw e.getMessage().startsWith(UNREAD) ? refusal(what, e.getMessage()) : e;
+    }
+  }
+
+  private static RuntimeException refusal(String what, String why) {
+    return new IllegalStateException(
+        "%s was not deleted, because %s. --force deletes it all the same".formatted(what, why));
   }
 
   private interface Judge extends BiFunction<Snapshot, TopicInfo, Stream<Objection>> {}
 
-  private void check(Admin admin, String topic, String what, Judge judge) {
-    if (force) {
-      return;
-    }
+  private static void check(Admin admin, String topic, String what, Judge judge) {
     Optional<Objection> objection = ask(admin, topic, judge);
     long began = System.nanoTime();
     while (objection.isPresent()) {
       if (objection.get().certain || System.nanoTime() - began > PATIENCE.toNanos()) {
-        throw new IllegalStateException(
-            "%s was not deleted, because %s. --force deletes it all the same"
-                .formatted(what, objection.get().text));
+        throw refusal(what, objection.get().text);
       }
       LockSupport.parkNanos(POLL.toNanos());
       objection = ask(admin, topic, judge);

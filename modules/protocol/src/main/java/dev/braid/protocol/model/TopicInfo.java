@@ -7,6 +7,8 @@ import dev.braid.protocol.codec.Since;
  *
  * @param owner the principal that created it; empty if that administers the whole cluster, or was
  *     not recorded
+ * @param closing whether its writes wait, while the controller decides on a delete that must drop
+ *     nothing unread
  */
 public record TopicInfo(
     int id,
@@ -14,7 +16,18 @@ public record TopicInfo(
     int startingLanes,
     TopicSettings settings,
     long createdMillis,
-    @Since(4) String owner) {
+    @Since(4) String owner,
+    @Since(5) boolean closing) {
+  public TopicInfo(
+      int id,
+      String name,
+      int startingLanes,
+      TopicSettings settings,
+      long createdMillis,
+      String owner) {
+    this(id, name, startingLanes, settings, createdMillis, owner, false);
+  }
+
   public TopicInfo(
       int id, String name, int startingLanes, TopicSettings settings, long createdMillis) {
     this(id, name, startingLanes, settings, createdMillis, "");
@@ -29,6 +42,10 @@ public record TopicInfo(
 
   public TopicInfo withName(String value) {
     return new TopicInfo(id, value, startingLanes, settings, createdMillis, owner);
+  }
+
+  public TopicInfo withClosing(boolean value) {
+    return new TopicInfo(id, name, startingLanes, settings, createdMillis, owner, value);
   }
 
   public TopicRole role() {

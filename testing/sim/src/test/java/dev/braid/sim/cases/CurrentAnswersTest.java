@@ -59,7 +59,8 @@ class CurrentAnswersTest {
             .aim()
             .atPeerFrame(
                 frame ->
-                    PeerMessage.CODEC.decode(frame.bytes()) instanceof PeerMessage.OfLog it
+                    PeerMessage.CODEC.kindOf(frame.bytes()) == PeerMessage.OfLog.class
+                        && PeerMessage.CODEC.decode(frame.bytes()) instanceof PeerMessage.OfLog it
                         && it.log() != Ids.CONTROLLER_LOG)
             .drop()
             .always();
