@@ -7,15 +7,15 @@ import java.util.Map;
 
 /**
  * Keeps a command on a lane from being executed late. Its ticket shows that its caller was still
- * waiting a moment ago, in this term of the lane's log, and after the last such command on its
- * topic. Any other attempt is only issued a new ticket, which a caller that has given up never
- * uses.
+ * waiting a moment ago, in this term of the lane's log, and those on one topic run in the order of
+ * their tickets. Any other attempt is only issued a new ticket, which a caller that has given up
+ * never uses.
  */
 final class LaneTickets {
   /** A client gives up an attempt after this long. */
   private static final long LIFE_NANOS = 2 * Clock.SECOND;
 
-  /** The tickets up to this number were issued before a command that was executed at this time. */
+  /** The command with this ticket was executed at this time. */
   private record Spent(long number, long at) {}
 
   private final long issuer;
@@ -38,10 +38,11 @@ final class LaneTickets {
     boolean inTime =
         ticket.issuer() == issuer
             && ticket.term() == term
+            && ticket.number() <= issued
             && ticket.nonce() >= now - LIFE_NANOS
             && (spent == null || ticket.number() > spent.number);
     if (inTime) {
-      byTopic.put(topic, new Spent(issued, now));
+      byTopic.put(topic, new Spent(ticket.number(), now));
     }
     return inTime;
   }

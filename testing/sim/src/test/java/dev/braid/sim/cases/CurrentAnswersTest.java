@@ -7,6 +7,7 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -16,6 +17,8 @@ import dev.braid.sim.cluster.SimNode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** An answer lacks nothing that was saved before the question, and follows the effect. */
 class CurrentAnswersTest {
@@ -51,8 +54,9 @@ class CurrentAnswersTest {
         .doesNotHaveAnyElementsOfTypes(Result.Extent.class, Result.Messages.class);
   }
 
-  @Test
-  void aGroupsSettingIsNotAnsweredUntilItsLogsHaveIt() {
+  @ParameterizedTest
+  @MethodSource("changes")
+  void aSettingIsNotAnsweredUntilItsLogsHaveIt(Operation change) {
     shop.ledger(1, SECOND / 1000);
     var unheard =
         shop.cluster
@@ -64,15 +68,20 @@ class CurrentAnswersTest {
                         && it.log() != Ids.CONTROLLER_LOG)
             .drop()
             .always();
-    List<Operation> changes =
-        List.of(
-            new Operation.PassStuck(Shop.TOPIC, "ledger", false),
-            new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "letters", 5));
+    List<Result> answers = new ArrayList<>();
+    shop.admin.start(change, answers::add);
+    shop.run(0.5);
+    assertThat(answers).isEmpty();
 
-    assertThat(changes)
-        .allSatisfy(it -> assertThat(shop.admin.call(it)).asString().contains("yet to adopt"));
     unheard.disarm();
-    assertThat(changes)
-        .allSatisfy(it -> assertThat(shop.admin.call(it)).isEqualTo(new Result.Done()));
+    shop.run(10);
+    assertThat(answers).containsExactly(new Result.Done());
+  }
+
+  static List<Operation> changes() {
+    return List.of(
+        new Operation.PassStuck(Shop.TOPIC, "ledger", false),
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "letters", 5),
+        new Operation.AlterTopic(Shop.TOPIC, TopicSettings.DEFAULT.withSplitting(true)));
   }
 }

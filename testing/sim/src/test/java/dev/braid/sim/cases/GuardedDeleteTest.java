@@ -87,6 +87,7 @@ class GuardedDeleteTest {
 
   @Test
   void aSilentLogRefusesTheDeleteAndHoldsUpNoWrite() {
+    shop.run(2);
     long version = shop.admin.view().version();
     shop.cluster
         .aim()
@@ -109,12 +110,12 @@ class GuardedDeleteTest {
     }
     shop.admin.machine().kill();
     shop.run(0.2);
-    if (controllerToo) {
-      controller.machine().kill();
-    }
     List<Sent> sends = shop.everyone().burst(100).sends();
     shop.run(0.05);
     assertThat(sends).noneMatch(Sent::isSaved);
+    if (controllerToo) {
+      controller.machine().kill();
+    }
     shop.run(4.9);
 
     assertThat(sends).allMatch(Sent::isSaved);
