@@ -63,14 +63,20 @@ final class HeldAnswers {
     } else if (operation instanceof Operation.SetRole set && set.role() == TopicRole.FENCED) {
       long version = metadata.catalogVersion();
       return () -> notEverywhere("fenced", version);
-    } else if (operation instanceof Operation.PassStuck pass) {
-      return untilLogsOf(pass.topic());
-    } else if (operation instanceof Operation.SetDeadLetters set) {
-      return untilLogsOf(set.topic());
     }
     Optional<ClusterMetadata.Unconfirmed> change = unconfirmed(operation);
+    Supplier<Optional<Result>> setting =
+        switch (operation) {
+          case Operation.PassStuck it -> untilLogsOf(it.topic());
+          case Operation.SetDeadLetters it -> untilLogsOf(it.topic());
+          case Operation.AlterTopic it -> untilLogsOf(it.topic());
+          default -> Optional::empty;
+        };
     return () ->
-        change.flatMap(it -> metadata.unconfirmed(it.topic(), it.group())).map(this::notAdopted);
+        change
+            .flatMap(it -> metadata.unconfirmed(it.topic(), it.group()))
+            .map(this::notAdopted)
+            .or(setting);
   }
 
   /** The topic's logs act on the old setting until they have adopted the catalog as it is now. */
