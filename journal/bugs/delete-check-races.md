@@ -1,24 +1,25 @@
 # delete-check-races
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-Loss. O14.2.
-- Trigger: `topic delete` with no `--force` while one node is frozen, and a send 1.5 s into the command.
-- Effect: 100 acknowledged, unread messages are dropped, and it ends with 0.
-- Runs: 2 of 2, in 5 of 6 deletes. With no frozen node, 0 of 12 deletes. Control: messages come first, and it refuses.
-- Cause: `DeleteGuard.java:41-42` deletes on reports that have aged while it waited for the silent node. `group delete` has the same code, and was not run.
-- Fix: fence the topic, check, and then delete or unfence.
+A delete without `--force` dropped 100 messages that were saved while it ran.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+The command judged reports, and then deleted.
 
 ## Fix
 
-None has been tried yet.
+The controller closes the topic, asks every log, and then deletes or reopens. See [the decision](../commands.md).
+
+## Cost
+
+It needs format 5 and the new command line. In format 4, or while any log is silent, a delete without `--force` is refused. The topic's writes wait while it is closing: up to 3 s, or until the controller is back if it is lost just then.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/suspects/delete-check-races).
+`GuardedDeleteTest`.

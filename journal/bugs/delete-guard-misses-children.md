@@ -1,24 +1,25 @@
 # delete-guard-misses-children
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Class:** Loss. **Promises:** O14.2, N3.
-- **Trigger:** two nodes of five are cut off from the controller's three. A lane that holds nothing yet is split there, and its children save 100 messages. The topic has no group. Then `topic delete`, without `--force`.
-- **Effect:** `topic list` shows 0 messages, with no `or more`. The guard lets the delete through. That fails as unavailable and takes effect, and all 100 are gone.
-- **Runs:** 2 of 2. One cut link among three nodes did not show it (0 of 2). **Control:** with no split, the delete is refused.
-- **Cause:** `TopicRow.java:31` counts only the directory's lanes, and `Snapshot.java:235` does not notice a sealed lane whose children the directory lacks. `GroupLag.java:93` does both.
-- **Fix:** count over `laneIdsOf`, and set `partial` by `GroupLag`'s test.
+After a split in a partition, `topic list` showed 0 messages, and a delete without `--force` dropped 100.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+Only the directory's lanes were counted.
 
 ## Fix
 
-None has been tried yet.
+A topic's row counts every reported lane, and is partial if the directory lacks a seal. The delete itself now [asks every log](../commands.md).
+
+## Cost
+
+It needs format 5 and the new command line. In format 4, or while any log is silent, a delete without `--force` is refused. The topic's writes wait while it is closing: up to 3 s, or until the controller is back if it is lost just then.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/record/delete-guard-misses-children).
+`ViewsTest.childrenThatTheDirectoryLacksAreCountedAndMayNotBeAll`.

@@ -1,24 +1,25 @@
 # delete-guard-trusts-a-deposed-leader
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Class:** Loss. **Promises:** O14.2, N3.
-- **Trigger:** a leader is paused and cut off, and its successor saves 100 messages that a group has not read. The successor is paused in turn, and the old leader wakes during a `topic delete` without `--force`.
-- **Effect:** `Deleted`, with status 0. All 100 are gone.
-- **Runs:** 2 of 2. **Control:** the old leader stays paused, and the delete is refused.
-- **Cause:** `Snapshot.java:57` believes whichever node says that it leads, even if the third replica's report has a higher term.
-- **Fix:** count a leader only if a majority of its log's voters report its term.
+An old leader woke during a delete without `--force`, which dropped 100 unread messages.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+A snapshot believed any node that said that it led.
 
 ## Fix
 
-None has been tried yet.
+A leader counts only if most of its log's voters report its term. The delete itself now [asks every log](../commands.md), which answers after a commit.
+
+## Cost
+
+A view shows no leader for a log unless it reaches most of its voters.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/record/delete-guard-trusts-a-deposed-leader).
+`ViewsTest.aLeaderThatNoMajorityFollowsIsNotBelieved`.

@@ -1,0 +1,39 @@
+# Commands that are late, misdirected or answered by a deposed leader
+
+Testers (models) made a delete without `--force` drop unread messages in three ways. Each time the command line judged reports, and then deleted.
+
+## The guarded delete
+
+Only the last option was built. None was timed.
+
+| option | verdict |
+| --- | --- |
+| Better reports | A message can still come between the report and the delete |
+| Each log holds writes for a fixed time | The controller's commit can be later than any such time |
+| Fence the topic, as a mirror does | That fails live producers, and a command that dies leaves it shut |
+| The controller marks the topic as closing, asks every log, and deletes or reopens | Chosen (`GuardedDeletes`, `UnreadCheck`) |
+
+The logs are first asked while the topic is open, so most refusals hold up no write. Every log is asked, since any may hold a child that the directory lacks.
+
+It is a two-phase commit, and blocks as one does: if the controller is lost while a topic is closing, that topic's writes wait for it. A log that reopened by itself could acknowledge a message that a committed delete then drops.
+
+Format 4 cannot record a closing topic, so there the delete is refused.
+
+## Tickets on lanes
+
+A count of parkings would mend only a release, and needs a format. A ticket covers every lane command, and needs none. At first each command voided all outstanding tickets of its topic. Forty splits at once then kept asking again, and `GreedyOwnerTest` failed. Now they run in the order of their tickets.
+
+## Every operation
+
+Each call names its cluster once it has been welcomed (`CallTest`). Only `Inspect` goes to any cluster, and its report names its own.
+
+| operations | beside a deposed leader | when late | test |
+| --- | --- | --- | --- |
+| The controller's commands | answered after a commit | ordered by the controller's tickets | `LateCommandTest` |
+| `AlterTopic`, `PassStuck`, `SetDeadLetters` | also wait for the topic's logs | the same | `CurrentAnswersTest` |
+| A delete with `ifRead` | each log answers after a commit | the same | `GuardedDeleteTest` |
+| Skip, dead-letter, release, split, move, merge | take effect only by a commit | ordered by the leader's tickets. Between nodes, and against the controller's commands, only their life of 2 s bounds them | `ReleaseTest`, for a release |
+| `LocateTimes`, `ReadLane`, `SearchLane` | wait for a commit, unless they ask only for saved messages | change nothing | `CurrentAnswersTest` |
+| `InspectLanes`, `ExportNumbers` | wait for a commit | change nothing | none of its own |
+| `ImportRecords`, `WriteStandby` | answered after a commit | have no ticket, and are checked as they are applied | none of its own |
+| `Inspect` | a leader counts only if most voters report its term | changes nothing | `ViewsTest` |
