@@ -1,25 +1,26 @@
 # generator-handler-is-acknowledged
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-A TypeScript worker whose handler is a generator commits every message, and handles none.
-
-It breaks B10: every group gets every saved message. It takes a mistake by the user: an `async function*` as the handler. The type `Handler` allows one, and Python refuses one.
-In two runs of two, 0 of 100 messages were handled. The worker logged nothing, the group's lag was 0, and a sound worker that came next got nothing.
-In the control, a plain `async` function handled all 100. It was shown on a5a6928b.
+A TypeScript worker whose handler was an `async function*` committed 100 messages of 100, and handled none. It logged nothing, and a sound worker that came next got nothing.
 
 ## Cause
 
-`worker.ts:167` awaits the handler's result, and reports the batch as handled. A generator returns at once, and its body has not run.
+The worker took any return for an acknowledgement. A generator returns before its body runs.
+Python's asyncio worker did the same if its handler returned a generator, or a coroutine that lacked an `await`. Python's threaded worker already refused these.
 
 ## Fix
 
-None yet. If the result is a generator or an async generator, fail the batch and reject `run`, as `_threaded.py` does.
+Such a result fails the batch and stops the worker, and `run` ends with a `TypeError`.
+
+## Cost
+
+One check of a type for each call. The batch uses up an attempt. It takes the new client, and no new format.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/connectors/generator-handler-is-acknowledged).
+`clients/test` runs "a handler that never ran acknowledges nothing", in `client.test.ts` and `test_client.py`.

@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import inspect
 import threading
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -121,6 +122,7 @@ class Worker:
         self._handler = handler
         self._tasks: set[asyncio.Task[None]] = set()
         self._ended = False
+        self._failure: TypeError | None = None
 
     async def run(self) -> None:
         """Returns after `stop`, and raises only what a retry cannot mend. Cancelling it cancels the calls."""
@@ -133,6 +135,8 @@ class Worker:
             for task in self._tasks:
                 task.cancel()
             await asyncio.gather(*self._tasks, return_exceptions=True)
+        if self._failure:
+            raise self._failure
 
     def stop(self) -> None:
         """Finishes the batches under way, and hands this worker's share to others."""
@@ -147,10 +151,23 @@ class Worker:
     async def _make(self, call: Call) -> None:
         if batch := call.begin():
             try:
-                await self._handler(batch)
+                await self._handle(batch)
             except BaseException as e:  # A CancelledError too, which may come from anything that the handler awaits.
                 call.end(e)
                 if isinstance(e, KeyboardInterrupt | SystemExit):
                     raise
             else:
                 call.end(None)
+
+    async def _handle(self, batch: list[Delivery]) -> None:
+        """A generator or a coroutine is returned before its body runs, so that must not acknowledge the batch."""
+        returned = self._handler(batch)
+        result = returned if _is_generator(returned) and not inspect.isawaitable(returned) else await returned
+        if _is_generator(result) or inspect.iscoroutine(result):
+            self._failure = TypeError("the handler returned without running: it gave a generator, or lacks an await")
+            self.stop()
+            raise self._failure
+
+
+def _is_generator(result: object) -> bool:
+    return inspect.isgenerator(result) or inspect.isasyncgen(result)

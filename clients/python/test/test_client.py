@@ -146,6 +146,24 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(TypeError, "braid.aio.Worker"):
             Worker(CLUSTER, self.topic, "other", lambda batch: (yield)).run()
 
+    def test_a_handler_that_never_ran_acknowledges_nothing(self):
+        async def generate(batch):
+            yield
+
+        def later(handler):
+            return lambda batch: asyncio.sleep(0, handler(batch))
+
+        with Producer(CLUSTER, self.topic) as producer:
+            sent = producer.send(PAYMENT).result()
+        unrun = [generate, lambda batch: (yield), lambda batch: asyncio.sleep(0)]
+        for handler in [*map(later, unrun), *unrun[:2]]:
+            with self.assertRaisesRegex(TypeError, "without running"):
+                asyncio.run(asyncio.wait_for(braid.aio.Worker(CLUSTER, self.topic, "reader", handler).run(), 60))
+        for number, handler in enumerate(unrun):
+            with self.assertRaisesRegex(TypeError, "without running"):
+                Worker(CLUSTER, self.topic, f"threads-{number}", handler).run()
+        self.assertEqual([it.id for it in read(self.topic, 1)], [sent.id])
+
     def test_poison_goes_to_the_dead_letters(self):
         def handle(batch):
             if any(it.message.sub_key == "bad" for it in batch):

@@ -1,4 +1,4 @@
-import { inspect } from "node:util";
+import { inspect, types } from "node:util";
 import { elapsedMillis } from "./clock.js";
 import type { Cluster } from "./cluster.js";
 import { Gateways, type Listener, parseBatch, type Stream } from "./gateways.js";
@@ -38,6 +38,7 @@ export class Worker {
   readonly #handler: Handler;
   #membership?: Membership;
   #stopping = false;
+  #failure?: TypeError;
 
   constructor(cluster: Cluster, topic: string, group: string, handler: Handler, options: WorkerOptions = {}) {
     const {
@@ -74,11 +75,12 @@ export class Worker {
     signal?.addEventListener("abort", stop);
     try {
       while (!this.#stopping && !signal?.aborted) {
-        this.#membership = new Membership(this.#gateways, this.#handler);
+        this.#membership = new Membership(this.#gateways, (batch) => this.#handle(batch));
         this.#membership.write({ join: this.#join });
         await this.#membership.ended();
         await this.#gateways.backOff();
       }
+      if (this.#failure) throw this.#failure;
     } finally {
       signal?.removeEventListener("abort", stop);
     }
@@ -88,6 +90,14 @@ export class Worker {
   stop(): void {
     this.#stopping = true;
     this.#membership?.write({ leave: {} });
+  }
+
+  /** A generator returns before its body runs, so that must not acknowledge the batch. */
+  async #handle(batch: Delivery[]): Promise<void> {
+    if (!types.isGeneratorObject(await this.#handler.call(undefined, batch))) return;
+    this.#failure = new TypeError("the handler returned without running: it must not be or return a generator");
+    this.stop();
+    throw this.#failure;
   }
 }
 

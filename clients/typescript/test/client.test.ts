@@ -111,6 +111,23 @@ test("a message that outlasts a lease crosses a slow link each way", async () =>
   assert.equal((await read(topic, 1, cluster))[0].message.value.length, 1_000_000);
 });
 
+test("a handler that never ran acknowledges nothing", async () => {
+  const topic = newTopic("unrun");
+  await using producer = new Producer(CLUSTER, topic);
+  const { id } = await producer.send(PAYMENT);
+  function* plain() {
+    yield;
+  }
+  async function* promised() {
+    yield;
+  }
+  for (const handler of [plain, promised, async () => promised()]) {
+    const running = new Worker(CLUSTER, topic, "reader", handler).run({ signal: AbortSignal.timeout(60_000) });
+    await assert.rejects(running, /TypeError.*without running/);
+  }
+  assert.equal((await read(topic, 1))[0].id, id);
+});
+
 test("poison goes to the dead letters", async () => {
   const topic = newTopic("poisoned");
   await using producer = new Producer(CLUSTER, topic);

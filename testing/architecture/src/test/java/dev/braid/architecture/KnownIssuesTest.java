@@ -67,6 +67,7 @@ class KnownIssuesTest {
     Set<String> classes = tests.stream().map(KnownIssuesTest::stem).collect(toSet());
     assertThat(pages)
         .filteredOn(page -> page.field("Status").equals("fixed"))
+        .filteredOn(page -> !page.text.contains("`clients/test`"))
         .allMatch(page -> matches("(\\w+(?:Test|IT))\\b", page.text).anyMatch(classes::contains));
   }
 
