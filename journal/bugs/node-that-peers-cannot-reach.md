@@ -1,6 +1,6 @@
 # node-that-peers-cannot-reach
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -10,14 +10,15 @@
 - **Effect:** once the replicas have moved away, `health --node ID` ends with 0, and shows the node as `up`. Two replacements passed, and five nodes had become three, with both listed as down by the controller. 2 runs of 2.
 - **Control:** with no firewall, none is down. A restart on the old disk is caught, by its waiting replicas.
 - **Cause:** a node is `up` if it answers the command, whatever `NodeStatus.up()` says (`NodeRow.java:40-43`, `Health.java:93`).
-- **Fix to try:** a node that answers and is listed as down is a problem.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+A node that answers and is listed as down is a problem in health, and `can-stop` does not count on it.
+
+## Cost
+
+None.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/operator/node-that-peers-cannot-reach).
+`ViewsTest.aNodeThatAnswersAndIsListedAsDownIsAProblem`.

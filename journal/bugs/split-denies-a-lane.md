@@ -1,6 +1,6 @@
 # split-denies-a-lane
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -17,8 +17,12 @@ The command says `there is no lane N` for 3 of 16 in one run, and 8 in another, 
 
 ## Fix
 
-None yet. Ask the controller before denying a lane, as `LiveLanes` does for a topic. If it does not answer, say that the copy may be old.
+A lane that one node does not know is looked for in a confirmed snapshot. Without the controller, the error says that the copy may be old.
+
+## Cost
+
+A mistyped lane costs a round of reports.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/edges/split-denies-a-lane).
+`PartialViewsIT`, and the script of this name in `testing/repro`.

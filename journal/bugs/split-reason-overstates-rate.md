@@ -1,6 +1,6 @@
 # split-reason-overstates-rate
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -13,14 +13,14 @@ Class: Wrong answer (a small one: a misleading sentence).
 - Got: a lane that held 525 messages in its whole life "split 40 ways: 8600 messages a second, 860% of what one lane can take". Merchants that sent 12 a second got four or five lanes each, until the merge. The console made this its headline, though the real sale was in another lane.
 - Cause: `HotLaneDetector.describe` scales a window as short as 10 ms to a second, and does not name the window.
 
-The script of archive-readable-by-all could not set up in its only run; the bug was seen by hand. Check that a copier archives a lone message.
-
-The cause and the proposed fix come from reading a5a6928b.
-
 ## Fix
 
-None has been tried yet.
+The reason names its window: "8600 messages a second for 10 ms".
+
+## Cost
+
+About 10 bytes in each seal.
 
 ## Test
 
-Cannot be tested: it was seen in a run by hand, and no script has been written yet.
+`CliffHeatTest.theReasonSaysHowBriefItWas`.

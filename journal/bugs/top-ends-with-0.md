@@ -1,6 +1,6 @@
 # top-ends-with-0
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -9,12 +9,14 @@
 - **Trigger and effect:** with the controller down, `top --count 1` says so, and ends with 0. 2 runs of 2. **Control:** `key hot` ends with 1.
 - **Cause and fix:** `TopCommand.java:46` always returns 0. Return 1 if the last snapshot was stale.
 
-The cause and the proposed fix come from reading a5a6928b.
-
 ## Fix
 
-None has been tried yet.
+Every view that may be old or partial prints what it has, and ends with 1 (`ClusterOptions.requireWhole`). For `top`, that goes by its last screen.
+
+## Cost
+
+While a leader of a topic is silent, its views wait 3 s and then end with 1.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/operator/top-ends-with-0).
+`PartialViewsIT`.

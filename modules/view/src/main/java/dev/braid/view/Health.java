@@ -46,7 +46,8 @@ public record Health(
 
   /** Of the cluster that the seeds lead to, which must be the same whichever of them is asked. */
   public static Health check(Admin admin, List<Address> seeds) {
-    Snapshot now = Snapshot.takeOrInspect(admin, seeds);
+    Snapshot now =
+        Snapshot.awaitWhole(() -> Snapshot.takeOrInspect(admin, seeds), Snapshot::hasProvedLinks);
     return of(now, now.foreignAmong(seeds, admin));
   }
 
@@ -73,7 +74,7 @@ public record Health(
     if (now.isStale()) {
       problems.add(Snapshot.STALE);
     }
-    nodes.forEach(node -> checkNode(node, problems));
+    nodes.forEach(node -> checkNode(now, node, problems));
     now.reports.forEach(report -> checkDisk(report, problems));
     now.view.logs().forEach(log -> checkLog(log, row(now, log), problems));
     logs.forEach(log -> checkMachines(log, nodes, problems));
@@ -130,9 +131,11 @@ public record Health(
     return replicas.stream().map(ReplicaId::node).sorted().toList();
   }
 
-  private static void checkNode(NodeRow node, List<String> problems) {
+  private static void checkNode(Snapshot now, NodeRow node, List<String> problems) {
     if (node.state() == NodeRow.State.DOWN) {
       problems.add("node " + node.id() + " does not answer at " + node.address());
+    } else if (node.state() != NodeRow.State.DRAINED && now.isListedAsDown(node.id())) {
+      problems.add("node " + node.id() + " answers here, but the controller lists it as down");
     }
   }
 
@@ -197,7 +200,7 @@ public record Health(
   private static List<String> notices(Snapshot now, boolean problems) {
     return now.reports.stream()
         .flatMap(it -> it.notices().stream())
-        .filter(it -> it.isProblem() == problems)
+        .filter(it -> it.isProblem() == problems && !it.tellsOfAnUncheckedLink())
         .map(NodeReport.Notice::text)
         .toList();
   }

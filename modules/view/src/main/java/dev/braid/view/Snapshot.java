@@ -10,18 +10,24 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.NodeReport.Notice;
 import dev.braid.protocol.model.NodeReport.OfLane;
 import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Problem;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The directory, and what each node that answered is doing, at about one moment. */
@@ -31,6 +37,9 @@ public final class Snapshot {
 
   public static final String UNREPORTED =
       "some lanes' leaders did not answer, or you may not see their reports";
+
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration POLL = Duration.ofMillis(100);
 
   /** The replica that leads a log, and its node. */
   record Leader(int node, OfReplica replica) {}
@@ -121,6 +130,55 @@ public final class Snapshot {
     } catch (BraidException controllerHasGone) {
       return copy;
     }
+  }
+
+  /**
+   * Takes snapshots until one is whole, or for 3 s. A lane that has just opened, or a link that has
+   * not been checked lately, is in a later report.
+   */
+  public static Snapshot awaitWhole(Supplier<Snapshot> take, Predicate<Snapshot> isWhole) {
+    Snapshot now = take.get();
+    long began = System.nanoTime();
+    while (!now.stale && !isWhole.test(now) && System.nanoTime() - began < PATIENCE.toNanos()) {
+      LockSupport.parkNanos(POLL.toNanos());
+      now = take.get();
+    }
+    return now;
+  }
+
+  /** Whether a node has not just reached another with which it shares a log. */
+  private boolean doubtsLink(int node, int peer) {
+    return report(node).stream()
+        .map(NodeReport::notices)
+        .anyMatch(
+            it ->
+                it.contains(Notice.ofCutLink(node, peer))
+                    || it.contains(Notice.ofUncheckedLink(node, peer)));
+  }
+
+  /** Whether the nodes that answered have just reached each other, where they share a log. */
+  public boolean hasProvedLinks() {
+    return view.logs().stream()
+        .allMatch(
+            log ->
+                areLinked(
+                    log.replicas().stream()
+                        .map(ReplicaId::node)
+                        .filter(it -> report(it).isPresent())
+                        .toList()));
+  }
+
+  boolean areLinked(List<Integer> nodes) {
+    return nodes.stream().noneMatch(node -> nodes.stream().anyMatch(it -> doubtsLink(node, it)));
+  }
+
+  boolean isListedAsDown(int node) {
+    return view.nodes().stream().anyMatch(it -> it.id() == node && !it.up());
+  }
+
+  /** Whether it lacks a report of these topics, though the asker may see reports. */
+  public boolean isPartial(List<TopicInfo> topics) {
+    return !reports.isEmpty() && topics.stream().anyMatch(this::lacksReportsOf);
   }
 
   /** Whether the directory is one node's copy, which the controller has not confirmed. */

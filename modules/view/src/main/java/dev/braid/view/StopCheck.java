@@ -57,14 +57,25 @@ public record StopCheck(List<Integer> nodes, boolean canStop, List<String> reaso
       return Optional.of("has no leader");
     }
     List<Integer> inSync = now.inSync(log.id());
-    List<Integer> unfit =
+    List<Integer> staying =
         log.replicas().stream()
             .map(ReplicaId::node)
             .filter(node -> !stopping.contains(node))
-            .filter(node -> !inSync.contains(node) || !lacksNothing(now, node, log.id()))
             .distinct()
             .sorted()
             .toList();
+    List<Integer> unfit =
+        staying.stream()
+            .filter(
+                node ->
+                    !inSync.contains(node)
+                        || now.isListedAsDown(node)
+                        || !lacksNothing(now, node, log.id()))
+            .toList();
+    if (unfit.isEmpty() && !now.areLinked(staying)) {
+      return Optional.of(
+          "would depend on nodes " + staying + ", which have not reached each other");
+    }
     return unfit.isEmpty()
         ? Optional.empty()
         : Optional.of(

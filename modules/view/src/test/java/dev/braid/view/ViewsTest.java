@@ -206,6 +206,39 @@ class ViewsTest {
   }
 
   @Test
+  void aNodeCannotStopUntilTheOthersHaveReachedEachOther() {
+    NodeReport third = report(3, Role.FOLLOWER, 1);
+    Snapshot cut = withThird(third.noting(List.of(NodeReport.Notice.ofCutLink(3, 2))));
+    Snapshot unchecked = withThird(third.noting(List.of(NodeReport.Notice.ofUncheckedLink(3, 2))));
+    for (Snapshot now : List.of(cut, unchecked)) {
+      assertThat(now.hasProvedLinks()).isFalse();
+      assertThat(StopCheck.of(now, List.of("1")).text()).contains("No.", "[2, 3], which have not");
+      assertThat(StopCheck.of(now, List.of("2")).canStop()).isTrue();
+    }
+    assertThat(Health.of(cut).problems()).containsExactly("node 3 does not reach node 2");
+    assertThat(Health.of(unchecked).text()).doesNotContain("link");
+  }
+
+  @Test
+  void aNodeThatAnswersAndIsListedAsDownIsAProblem() {
+    ClusterView one = view(1);
+    NodeStatus down = new NodeStatus(view(2).nodes().getLast().info(), false, false);
+    ClusterView two =
+        new ClusterView(
+            1,
+            1,
+            List.of(one.nodes().getFirst(), down),
+            one.logs(),
+            one.topics(),
+            one.groups(),
+            one.lanes(),
+            one.seals());
+    Snapshot now =
+        new Snapshot(two, List.of(report(1, Role.LEADER, 1, 1), report(2, Role.FOLLOWER, 1)));
+    assertThat(Health.of(now).problems()).singleElement().asString().contains("node 2", "as down");
+  }
+
+  @Test
   void noNodeCanStopOnTheWordOfNoLeader() {
     assertThat(StopCheck.of(new Snapshot(view(3), List.of()), List.of("1")).reasons())
         .containsExactly("log 1 has no leader");

@@ -236,7 +236,12 @@ public record HotLaneDetector(Meter meter, double perMessage, double perByte) {
 
   private String describe(double heat, int steps) {
     long rate = Math.round(meter.messages(0, steps) / seconds(steps));
-    return rate + " messages a second, " + Math.round(100 * heat) + "% of what one lane can take";
+    return rate
+        + " messages a second for "
+        + Math.round(1_000 * seconds(steps))
+        + " ms, "
+        + Math.round(100 * heat)
+        + "% of what one lane can take";
   }
 
   private static double seconds(int steps) {

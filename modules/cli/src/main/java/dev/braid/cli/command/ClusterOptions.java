@@ -3,6 +3,7 @@ package dev.braid.cli.command;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.TopicInfo;
 import dev.braid.server.Setting;
 import dev.braid.view.Snapshot;
 import java.nio.file.Path;
@@ -77,12 +78,27 @@ final class ClusterOptions extends Output {
             }));
   }
 
-  /** Prints what was made of a snapshot, and then fails if that may be out of date. */
-  void show(Snapshot from, Object value, String text) {
+  /** Prints what was made of a snapshot's topics, and then fails if that may be old or partial. */
+  void show(Snapshot from, List<TopicInfo> topics, Object value, String text) {
     print(value, text);
-    if (from.isStale()) {
+    requireWhole(from, topics);
+  }
+
+  static void requireWhole(Snapshot now, List<TopicInfo> topics) {
+    if (now.isStale()) {
       throw new IllegalStateException(Snapshot.STALE);
+    } else if (now.isPartial(topics)) {
+      throw new IllegalStateException("there may be more: " + Snapshot.UNREPORTED);
     }
+  }
+
+  /** Waits briefly for every report of the topic, or of all if its name is null. */
+  Snapshot snapshotOf(String topic) {
+    return ask(admin -> snapshotOf(admin, topic));
+  }
+
+  static Snapshot snapshotOf(Admin admin, String topic) {
+    return Snapshot.awaitWhole(() -> Snapshot.take(admin), it -> !it.isPartial(it.topics(topic)));
   }
 
   Snapshot snapshot() {

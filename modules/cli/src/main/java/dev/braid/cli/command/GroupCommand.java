@@ -38,9 +38,9 @@ final class GroupCommand {
   void list(
       @Parameters(paramLabel = "TOPIC", arity = "0..1") String topic,
       @Mixin ClusterOptions cluster) {
-    Snapshot now = cluster.snapshot();
+    Snapshot now = cluster.snapshotOf(topic);
     List<GroupLag.Total> groups = GroupLag.totals(now, now.topics(topic));
-    cluster.show(now, groups, GroupLag.Total.table(groups));
+    cluster.show(now, now.topics(topic), groups, GroupLag.Total.table(groups));
   }
 
   @Command(description = "Shows a group's lag, workers, stuck messages and parked sub-keys.")
@@ -48,9 +48,9 @@ final class GroupCommand {
       @Parameters(paramLabel = "TOPIC") String topic,
       @Parameters(paramLabel = "GROUP") String group,
       @Mixin ClusterOptions cluster) {
-    Snapshot now = cluster.snapshot();
+    Snapshot now = cluster.snapshotOf(topic);
     GroupLag lag = GroupLag.of(now, now.topic(topic), now.group(topic, group));
-    cluster.show(now, lag, lag.text());
+    cluster.show(now, now.topics(topic), lag, lag.text());
     if (now.lacksReportsOf(now.topic(topic))) {
       System.err.println(
           "braid: there may be more workers and stuck messages: " + Snapshot.UNREPORTED);

@@ -20,9 +20,9 @@ final class KeyCommand {
     if (limit < 1) {
       throw new IllegalArgumentException("--limit must be 1 or more");
     }
-    Snapshot now = cluster.snapshot();
+    Snapshot now = cluster.snapshotOf(topic);
     List<HotKey> keys = HotKey.hottest(now, now.topics(topic), limit);
-    cluster.show(now, keys, HotKey.table(keys));
+    cluster.show(now, List.of(), keys, HotKey.table(keys));
     if (now.topics(topic).stream().anyMatch(now::lacksReportsOf)) {
       throw new IllegalStateException("other keys may be hot: " + Snapshot.UNREPORTED);
     }

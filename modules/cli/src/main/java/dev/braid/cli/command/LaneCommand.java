@@ -1,6 +1,8 @@
 package dev.braid.cli.command;
 
 import dev.braid.client.Admin;
+import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.view.LaneTree;
 import dev.braid.view.Snapshot;
 import java.util.List;
@@ -13,9 +15,9 @@ import picocli.CommandLine.Parameters;
 final class LaneCommand {
   @Command(description = "Shows a topic's lineage: ranges, rates, and why each lane was sealed.")
   void tree(@Parameters(paramLabel = "TOPIC") String topic, @Mixin ClusterOptions cluster) {
-    Snapshot now = cluster.snapshot();
+    Snapshot now = cluster.snapshotOf(topic);
     LaneTree tree = LaneTree.of(now, now.topic(topic));
-    cluster.show(now, tree, tree.text());
+    cluster.show(now, now.topics(topic), tree, tree.text());
   }
 
   @Command(description = "Seals an open lane, and shares its range among new ones.")
@@ -38,6 +40,8 @@ final class LaneCommand {
 
   /** In range order. A node would wait for a mistyped lane, in case it is about to open. */
   private static List<Long> known(Admin admin, List<Long> lanes) {
-    return new Snapshot(admin.cachedCluster(), List.of()).inRangeOrder(lanes);
+    ClusterView cached = admin.cachedCluster();
+    boolean hasAll = cached.lanes().stream().map(LaneInfo::id).toList().containsAll(lanes);
+    return (hasAll ? new Snapshot(cached, List.of()) : Snapshot.take(admin)).inRangeOrder(lanes);
   }
 }

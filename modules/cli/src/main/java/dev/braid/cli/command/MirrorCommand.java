@@ -109,12 +109,16 @@ final class MirrorCommand {
 
   @Command(description = "Shows a topic's role at one site, and how far behind its mirrors are.")
   void status(@Parameters(paramLabel = "TOPIC") String topic, @Mixin ClusterOptions cluster) {
-    Snapshot now = cluster.snapshot();
+    Snapshot now = cluster.snapshotOf(null);
     List<Status> all =
         named(now.topics(null), topic).stream()
             .map(it -> new Status(it.name(), it.role(), CopyLag.of(now, it, CopyKind.MIRROR)))
             .toList();
-    cluster.show(now, all, all.stream().map(Status::text).collect(Collectors.joining("\n")));
+    cluster.show(
+        now,
+        named(now.topics(null), topic),
+        all,
+        all.stream().map(Status::text).collect(Collectors.joining("\n")));
   }
 
   @Command(

@@ -33,22 +33,29 @@ final class TopCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try (Braid braid = cluster.connect();
         Admin admin = braid.admin()) {
-      show(admin);
+      Runnable verdict = show(admin, count == 1);
       for (long shown = 1; shown < count && !System.out.checkError(); shown++) {
         Thread.sleep(every);
         try {
-          show(admin);
+          verdict = show(admin, shown == count - 1);
         } catch (BraidException outage) { // Which is just when somebody is watching.
           cluster.print(Map.of("error", outage.getMessage()), outage.getMessage());
+          verdict =
+              () -> {
+                throw outage;
+              };
         }
       }
+      verdict.run();
     }
     return 0;
   }
 
-  private void show(Admin admin) {
-    Snapshot now = Snapshot.take(admin);
+  /** Returns what fails the command, if this screen was its last and may be old or partial. */
+  private Runnable show(Admin admin, boolean isLast) {
+    Snapshot now = isLast ? ClusterOptions.snapshotOf(admin, topic) : Snapshot.take(admin);
     Overview overview = Overview.of(now, now.topics(topic));
     cluster.print(overview, (Ansi.AUTO.enabled() ? CLEAR_SCREEN : "") + overview.text());
+    return () -> ClusterOptions.requireWhole(now, now.topics(topic));
   }
 }

@@ -101,19 +101,22 @@ final class TopicCommand {
 
   @Command(description = "Lists the topics.")
   void list(@Mixin ClusterOptions cluster) {
-    Snapshot now = cluster.snapshot();
+    Snapshot now = cluster.snapshotOf(null);
     List<TopicRow> topics = TopicRow.all(now);
-    cluster.show(now, topics, TopicRow.table(topics));
+    cluster.show(now, now.topics(null), topics, TopicRow.table(topics));
   }
 
   @Command(description = "Shows a topic's settings and open lanes.")
   void describe(@Parameters(paramLabel = "TOPIC") String name, @Mixin ClusterOptions cluster) {
-    Snapshot now = cluster.snapshot();
+    Snapshot now = cluster.snapshotOf(name);
     TopicInfo topic = now.topic(name);
     TopicRow row = TopicRow.of(now, topic);
     List<LaneRow> lanes = LaneRow.open(now, topic);
     cluster.show(
-        now, new Described(row, lanes), TopicRow.table(List.of(row)) + "\n" + LaneRow.table(lanes));
+        now,
+        List.of(topic),
+        new Described(row, lanes),
+        TopicRow.table(List.of(row)) + "\n" + LaneRow.table(lanes));
   }
 
   @Command(description = "Changes a topic's retention, quotas or splitting.")

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What one node is doing now: its replicas, and the lanes of the logs that it leads.
@@ -27,9 +28,22 @@ public record NodeReport(
   /** Something for an operator to know. A problem keeps the cluster from being healthy. */
   public record Notice(boolean isProblem, String text) {
     private static final String NEWER = ", whose disk is newer than its own";
+    private static final String UNCHECKED = " is checking its link to node ";
 
     public static Notice ofNewerDisk(int node, int ignored) {
       return new Notice(true, "node " + node + " ignores node " + ignored + NEWER);
+    }
+
+    public static Notice ofCutLink(int node, int peer) {
+      return new Notice(true, "node " + node + " does not reach node " + peer);
+    }
+
+    public static Notice ofUncheckedLink(int node, int peer) {
+      return new Notice(false, "node " + node + UNCHECKED + peer);
+    }
+
+    public boolean tellsOfAnUncheckedLink() {
+      return text.contains(UNCHECKED);
     }
 
     public boolean tellsOfANewerDisk() {
@@ -43,6 +57,24 @@ public record NodeReport(
   /** Whether it is of another cluster than the view, though it may have a member's ID. */
   public boolean isForeignTo(ClusterView view) {
     return clusterId != 0 && view.clusterId() != 0 && clusterId != view.clusterId();
+  }
+
+  /** With these notices after its own. */
+  public NodeReport noting(List<Notice> more) {
+    return new NodeReport(
+        node,
+        clusterId,
+        directoryVersion,
+        freeDiskBytes,
+        reservedDiskBytes,
+        clockSkewMillis,
+        replicas,
+        lanes,
+        quotas,
+        workers,
+        counts,
+        Stream.concat(notices.stream(), more.stream()).toList(),
+        version);
   }
 
   /** Without the counts, and without all that is of other topics than the view's. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport.Notice;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -52,6 +53,34 @@ class CurrentAnswersTest {
     assertThat(answers)
         .hasSize(3)
         .doesNotHaveAnyElementsOfTypes(Result.Extent.class, Result.Messages.class);
+  }
+
+  @Test
+  void aFollowerTellsThatItDoesNotReachTheOther() {
+    SimNode leader = shop.cluster.leaderOf(lane.log());
+    List<SimNode> others = shop.cluster.nodes().stream().filter(it -> it != leader).toList();
+    int one = others.getFirst().id();
+    int other = others.getLast().id();
+    RawClient operator = new RawClient(shop.cluster, "operator", others.getFirst()).greet();
+    shop.run(0.1);
+    assertThat(noticesTo(operator)).contains(Notice.ofUncheckedLink(one, other));
+    assertThat(noticesTo(operator)).isEmpty();
+
+    shop.run(10);
+    shop.world
+        .network()
+        .partition(List.of(others.getFirst().machine()), List.of(others.getLast().machine()));
+    assertThat(noticesTo(operator)).contains(Notice.ofUncheckedLink(one, other));
+    shop.run(2);
+    assertThat(noticesTo(operator)).containsExactly(Notice.ofCutLink(one, other));
+  }
+
+  private List<Notice> noticesTo(RawClient operator) {
+    List<Result> answers = new ArrayList<>();
+    operator.onReply = reply -> answers.add(((Reply.Answer) reply).result());
+    operator.send(new Request.Call(1, new Operation.Inspect()));
+    shop.run(0.1);
+    return ((Result.Report) answers.getFirst()).report().notices();
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -119,5 +120,33 @@ class GuardedDeleteTest {
     shop.run(4.9);
 
     assertThat(sends).allMatch(Sent::isSaved);
+  }
+
+  @Test
+  @KnownBug(
+      value = "closing-topic-waits-for-the-controller",
+      failure = "saved without the controller")
+  void aClosingTopicTakesWritesWithoutTheController() {
+    SimNode controller = shop.cluster.leaderOf(Ids.CONTROLLER_LOG);
+    shop.admin.start(TOPIC, answers::add);
+    while (controller.broker().view().topics().stream().noneMatch(TopicInfo::closing)) {
+      assertThat(answers).isEmpty();
+      shop.run(0.001);
+    }
+    shop.admin.machine().kill();
+    shop.run(0.2);
+    shop.cluster
+        .aim()
+        .atPeerFrame(
+            frame ->
+                PeerMessage.CODEC.kindOf(frame.bytes()) == PeerMessage.OfLog.class
+                    && PeerMessage.CODEC.decode(frame.bytes()) instanceof PeerMessage.OfLog it
+                    && it.log() == Ids.CONTROLLER_LOG)
+        .drop()
+        .always();
+    List<Sent> sends = shop.everyone().burst(100).sends();
+    shop.run(5);
+
+    assertThat(sends).as("saved without the controller").allMatch(Sent::isSaved);
   }
 }
