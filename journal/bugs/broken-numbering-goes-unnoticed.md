@@ -1,6 +1,6 @@
 # broken-numbering-goes-unnoticed
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,14 +12,15 @@
 - **Runs:** 2 of 2.
 - **Control:** one lane. All 40 are conflicts.
 - **Cause:** `RecentNumbers.java:73,79` cannot tell if the lane has no row of the name, or got its first after that number. A log whose floor lags takes a reused number for a new one.
-- **Fix:** a lane whose whole history the replica has applied is complete from the start. Reword J21 for reuse across logs.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+That of [presumed-duplicate-is-not-stored](presumed-duplicate-is-not-stored.md): no row is confirmed unless it is stored. A reused number that is answered `STORED` is truly stored. That part is now [number-reused-across-logs](number-reused-across-logs.md).
+
+## Cost
+
+A conflict is reported only after a search. In a long lane with no earlier row of the name, the send may reach its deadline first, and fail as unknown.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/writes/broken-numbering-goes-unnoticed.sh).
+`ProvedDuplicatesTest.aSkippedRowIsAConflictInALaneThatHasNoEarlierRowOfItsName`, and [its script](../../testing/repro/writes/broken-numbering-goes-unnoticed.sh).

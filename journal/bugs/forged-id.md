@@ -1,7 +1,7 @@
 # forged-id
 
 - Status: open
-- Class: Loss
+- Class: Stops
 - Found by: an independent review of c79de7e
 
 ## How it showed
@@ -17,6 +17,8 @@ An ID is 63 bits of a hash that anyone can compute, so a producer can search for
 In part. The forger's messages no longer get the IDs of the victim's, so no ledger drops a payment: an ID now holds [a hash of its record](clones-share-ids.md), whose salt cannot be foreseen.
 To match one message's takes 2⁶⁴ more hashes, between its send and its delivery.
 
+A named producer loses nothing either. Its log refuses an append whose ID it knows under another principal, and [confirms no duplicate without proof](presumed-duplicate-is-not-stored.md). A forger who reaches a log first shuts the name out of it, with an error that says so.
+
 What is left is that the two share a lane's sequence numbers, so the victim stops, with an error, as a clone does. For that, these were weighed. Only the first was measured, and none was built into a node.
 
 - **More rounds** raise the cost of each connection as much as that of a forgery, and a node pays it for anyone with a right. The 256 rounds take 0.03 ms. With 65,536 a forgery takes 2⁶⁵ hashes, but each proof takes 6.5 ms of the node's loop, so eight connections at once would break promise 6.
@@ -30,4 +32,4 @@ That of [clones-share-ids](clones-share-ids.md).
 
 ## Test
 
-Cannot be tested: a forgery takes about 2⁵⁷ hashes, which is months of a graphics card. `SharedProducerIdTest` shows what one would achieve.
+Cannot be tested: a forgery takes about 2⁵⁷ hashes, which is months of a graphics card. `SharedProducerIdTest` shows what one would achieve, and `ProvedDuplicatesTest.anotherPrincipalCannotPassANamesNumbers` what it no longer can.

@@ -1,6 +1,6 @@
 # outbox-after-a-failover
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
@@ -15,12 +15,14 @@
   `docs/named-producers.md` asks for a new name after a restore from a backup. A failover has no operator to do that, and is not mentioned.
 - **Control:** if the standby has caught up, all 1,000 are stored.
 
-The cause and the proposed fix come from reading a5a6928b.
-
 ## Fix
 
-None has been tried yet.
+A row's name now includes the database's system identifier and timeline, as they were when it was numbered. So a counter that goes back counts under a new name. And `flush` [confirms only what is proved](presumed-duplicate-is-not-stored.md).
+
+## Cost
+
+One more column. A row that reached an asynchronous standby without its number is published again, under a new ID.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/specs/outbox-after-a-failover).
+`OutboxRelayIT`, and [its script](../../testing/repro/specs/outbox-after-a-failover).

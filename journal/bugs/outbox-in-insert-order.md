@@ -1,6 +1,6 @@
 # outbox-in-insert-order
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -14,12 +14,14 @@
   So the order depends on when the relay looks. The example should at least say to lock the order's row before inserting its event.
 - **Control:** if the relay runs between the two commits, none of 20 is reversed.
 
-The cause and the proposed fix come from reading a5a6928b.
-
 ## Fix
 
-None has been tried yet.
+A deferred trigger draws the row's ID again at the commit, while the transaction still holds its locks.
+
+## Cost
+
+One more update for each event.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/specs/outbox-in-insert-order).
+`OutboxRelayIT`, and [its script](../../testing/repro/specs/outbox-in-insert-order).

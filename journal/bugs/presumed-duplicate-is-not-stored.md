@@ -1,6 +1,6 @@
 # presumed-duplicate-is-not-stored
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,15 @@ Loss. B15, B7 (X8).
 - Effect: `flush` returns, so the example deletes a row that is not stored. A rolling restart in place of the split (`HOW=restart`) was not run.
 - Runs: 2 of 2. Control: no split; `NumberConflictException`.
 - Cause: `NumberedAppends.java:58` acknowledges what it cannot compare, and `flush` counts that as confirmed.
-- Fix: carry each name's ranges of numbers through seals and checkpoints. Meanwhile let `flush` throw for a presumed duplicate, unless the caller has said that it is replaying.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+The leader [reads the record back](../proving-duplicates.md) before it confirms a number that was passed. What retention has dropped is "unknown", unless the caller sets `replaying`.
+
+## Cost
+
+A replay that the leader does not remember waits for a read of its lanes, and needs their ancestors' logs. A replay of rows that are older than the retention needs the option. No format changes.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/suspects/presumed-duplicate-is-not-stored).
+`ProvedDuplicatesTest`, and [its script](../../testing/repro/suspects/presumed-duplicate-is-not-stored).

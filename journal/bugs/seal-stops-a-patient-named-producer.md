@@ -1,6 +1,6 @@
 # seal-stops-a-patient-named-producer
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,14 +12,15 @@
 - **Runs:** 2 of 2.
 - **Control:** no split. The row is `STORED`.
 - **Cause:** `ProducerCore.java:364` applies the 2 minutes of unnamed producers to named ones.
-- **Fix:** skip that test if `named != null`.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+A named producer's send follows a seal however old it is, since the watermarks judge it, and not the lane's sequences.
+
+## Cost
+
+None.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/writes/seal-stops-a-patient-named-producer.sh).
+`ProvedDuplicatesTest.aSendOutlastsASplitInALongCut`, and [its script](../../testing/repro/writes/seal-stops-a-patient-named-producer.sh).

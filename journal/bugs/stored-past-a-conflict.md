@@ -1,6 +1,6 @@
 # stored-past-a-conflict
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,15 @@
 - **Effect:** 10 is rightly refused, but 11 and 12 are stored. Sending 10 under a higher number, as the guide advises, would then put it out of order. 3 of 3.
 - **Control:** it waits for each receipt.
 - **Cause:** `NamedProducers.java:51` takes `after` as met by the other message of that number. The conflict is found only in the answer.
-- **Fix:** let `after` carry a digest, or send nothing behind a record until it is answered, for as long as the answers are duplicates.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+The leader compares a repeat before it proposes it, and refuses the new appends that follow one which is not proved. The log's rule is unchanged.
+
+## Cost
+
+One more look-up for each numbered append. No format changes.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/gateways/stored-past-a-conflict).
+`ProvedDuplicatesTest.nothingIsStoredPastAConflict`, and [its script](../../testing/repro/gateways/stored-past-a-conflict).

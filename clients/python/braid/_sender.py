@@ -34,6 +34,8 @@ class ProducerOptions:
     """The seconds after which a send without a receipt fails. At most 300."""
     buffer_bytes: int = 32 << 20
     """While sends without receipts hold more than this, the application is made to wait."""
+    replaying: bool = False
+    """For a named producer: confirm a number that it has passed, though retention has dropped the proof."""
 
     def __post_init__(self) -> None:
         if not 0 < self.deadline <= _RESEND_SECONDS or self.buffer_bytes <= 0:
@@ -64,7 +66,10 @@ class Sender:
     ) -> None:
         self._named = name is not None
         self._open = wire.ProduceRequest.Open(
-            topic=topic, name=name, session=None if self._named else secrets.token_hex(16)
+            topic=topic,
+            name=name,
+            session=None if self._named else secrets.token_hex(16),
+            replaying=options is not None and options.replaying,
         )
         self._options = options or ProducerOptions()
         self._dispatch = dispatch

@@ -21,6 +21,8 @@ export interface ProducerOptions {
   deadlineMillis?: number;
   /** While sends without receipts hold more than this, `drain` waits. Default: 32 MiB. */
   bufferBytes?: number;
+  /** For a named producer: confirm a number that it has passed, though retention has dropped the proof. */
+  replaying?: boolean;
 }
 
 class Send {
@@ -72,7 +74,8 @@ abstract class AnyProducer {
     }
     if (typeof topic !== "string") throw new TypeError("a topic's name must be a string");
     this.#gateways = new Gateways(cluster);
-    this.#run({ open: this.#named ? { topic, name } : { topic, session: randomUUID() } }).catch((error) =>
+    const replaying = options.replaying === true;
+    this.#run({ open: this.#named ? { topic, name, replaying } : { topic, session: randomUUID() } }).catch((error) =>
       this.#end(error instanceof BraidError ? error : new BraidError("INTERNAL", String(error))),
     );
   }

@@ -34,7 +34,10 @@ public class Numbers {
         "%d seals; %d messages are stored beyond the first 1,980%n",
         view.seals().size(), stored - 1_980);
     System.out.println("skipped numbers: " + skipped + "\nreused numbers: " + reused);
-    System.exit(skipped.equals(Map.of("conflict", 20)) && reused.equals(skipped) ? 0 : 3);
+    // A log that has not passed 95 stores it, and says so: see number-reused-across-logs.
+    int confirmed = 20 - reused.getOrDefault("conflict", 0);
+    boolean isTrue = confirmed == stored - 1_980 && confirmed == reused.getOrDefault("STORED", 0);
+    System.exit(skipped.equals(Map.of("conflict", 20)) && isTrue ? 0 : 3);
   }
 
   static Message row(int name, int n) {

@@ -27,9 +27,9 @@ import java.util.concurrent.CompletableFuture;
  *       later. Auto-increment IDs can commit out of order, so number rows after they are committed.
  * </ul>
  *
- * <p>A message that breaks one is not stored. It fails with a {@link NumberConflictException},
- * unless its lane remembers too little to tell it from a {@linkplain Status#PRESUMED_DUPLICATE
- * duplicate}.
+ * <p>A message under a number that its log has passed is confirmed only if it is found to be
+ * stored. Otherwise it fails with a {@link NumberConflictException}; or as unknown, if retention
+ * has dropped the place where it would be.
  *
  * <p>The first send that fails stops the producer: start another, and replay. A message is
  * recognised for 7 days. Confirmations arrive in order only for each sub-key.
@@ -42,8 +42,8 @@ public interface NamedProducer extends AutoCloseable {
     /** The same message was stored before: by another copy, or by a retry of this one's. */
     DUPLICATE,
     /**
-     * The producer has passed this number before, so under the two rules the message is stored. Its
-     * lane no longer has the details to compare, as after a split or a restart.
+     * The producer has passed this number before, so under the two rules the message is stored.
+     * Retention has dropped the proof. It is given only with {@link ProducerOptions#replaying}.
      */
     PRESUMED_DUPLICATE
   }

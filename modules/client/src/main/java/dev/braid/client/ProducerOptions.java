@@ -10,9 +10,16 @@ import java.time.Duration;
  * @param maxBlock how long {@link Producer#send} waits for room in that buffer
  * @param directConnections the most that it holds; in a cluster with more nodes, those relay to the
  *     rest
+ * @param replaying whether a named producer's caller vouches for its numbering. A number that the
+ *     name has passed is then confirmed though retention has dropped the proof. Turn it on only to
+ *     replay rows that are older than the topic's retention
  */
 public record ProducerOptions(
-    Duration deadline, long bufferBytes, Duration maxBlock, int directConnections) {
+    Duration deadline,
+    long bufferBytes,
+    Duration maxBlock,
+    int directConnections,
+    boolean replaying) {
   public static final ProducerOptions DEFAULT =
       new ProducerOptions(Duration.ofSeconds(60), 32 << 20, Duration.ofSeconds(60), 32);
 
@@ -22,19 +29,28 @@ public record ProducerOptions(
     }
   }
 
+  public ProducerOptions(
+      Duration deadline, long bufferBytes, Duration maxBlock, int directConnections) {
+    this(deadline, bufferBytes, maxBlock, directConnections, false);
+  }
+
   public ProducerOptions withDeadline(Duration value) {
-    return new ProducerOptions(value, bufferBytes, maxBlock, directConnections);
+    return new ProducerOptions(value, bufferBytes, maxBlock, directConnections, replaying);
   }
 
   public ProducerOptions withBufferBytes(long value) {
-    return new ProducerOptions(deadline, value, maxBlock, directConnections);
+    return new ProducerOptions(deadline, value, maxBlock, directConnections, replaying);
   }
 
   public ProducerOptions withMaxBlock(Duration value) {
-    return new ProducerOptions(deadline, bufferBytes, value, directConnections);
+    return new ProducerOptions(deadline, bufferBytes, value, directConnections, replaying);
   }
 
   public ProducerOptions withDirectConnections(int value) {
-    return new ProducerOptions(deadline, bufferBytes, maxBlock, value);
+    return new ProducerOptions(deadline, bufferBytes, maxBlock, value, replaying);
+  }
+
+  public ProducerOptions withReplaying(boolean value) {
+    return new ProducerOptions(deadline, bufferBytes, maxBlock, directConnections, value);
   }
 }

@@ -1,5 +1,7 @@
 package dev.braid.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.braid.protocol.model.Range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.examples.LocalPostgres;
@@ -96,6 +98,65 @@ class OutboxRelayIT {
     assertThat(query("SELECT count(DISTINCT cents) FROM entries")).isEqualTo(ROWS);
     assertThat(query(OUT_OF_ORDER)).isZero();
     assertThat(countStored()).as("the ledger would hide a second copy").isEqualTo(ROWS);
+  }
+
+  @Test
+  void rowsAreStoredAfterAFailoverTakesTheCounterBack() throws IOException, SQLException {
+    startWithTables();
+    execute(INSERT.formatted(0, 99));
+    relayAll();
+    execute(
+        "DO $$ BEGIN EXECUTE format('COPY (SELECT) TO %L',"
+            + " current_setting('data_directory') || '/standby.signal'); END $$");
+    postgres.crash();
+    postgres.start();
+    execute("SELECT pg_promote()");
+    execute("UPDATE outbox_counter SET last = 50"); // As on a standby that was behind.
+
+    execute(INSERT.formatted(100, 199));
+    relayAll();
+    assertThat(stored()).hasSize(200).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anOrdersEventsFollowTheirCommits() throws IOException, SQLException {
+    startWithTables();
+    try (Connection slow = DriverManager.getConnection(postgres.url())) {
+      slow.setAutoCommit(false);
+      slow.createStatement().execute(INSERT.formatted(1, 1));
+      execute(INSERT.formatted(0, 0));
+      slow.commit();
+    }
+    relayAll();
+    assertThat(stored()).containsExactly("0 paid", "1 paid");
+  }
+
+  private void startWithTables() throws IOException, SQLException {
+    postgres = new LocalPostgres();
+    cluster.start(1, Map.of());
+    cluster.admin.createTopic(TOPIC, 1, TopicSettings.DEFAULT.withSplitting(false));
+    try (Connection database = DriverManager.getConnection(postgres.url())) {
+      OutboxRelay.createTables(database);
+    }
+  }
+
+  private void relayAll() throws IOException {
+    Process relay = start(OutboxRelay.class);
+    Wait.until(() -> assertThat(unsent()).isZero());
+    relay.destroyForcibly().onExit().join();
+  }
+
+  private List<String> stored() {
+    return cluster.admin.readLane(awaitOpenLanes(1).getFirst(), Range.ALL, 0).deliveries().stream()
+        .map(it -> new String(it.message().value(), UTF_8))
+        .toList();
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(postgres.url());
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
   }
 
   /** A lock on a numbered row keeps the relay from deleting a batch that it has sent. */

@@ -359,6 +359,11 @@ public final class DeliveryManager {
     }
   }
 
+  /** Reads a lane of any log, through its leader. It calls back once, if only with a timeout. */
+  public void readLane(Operation.ReadLane read, Consumer<Result> done) {
+    deadLetterTopics.read(read, done);
+  }
+
   public void onWasRead(PeerMessage.WasRead read) {
     LaneDelivery delivery = deliveryOf(read.lane(), read.group());
     if (delivery != null) {

@@ -85,6 +85,9 @@ public final class SimOutbox {
     private NamedProducerCore core;
     private int next;
 
+    /** Its operator sets this once retention has dropped a row that it must replay. */
+    private boolean isReplaying;
+
     private Copy(Machine machine, ProducerOptions options) {
       this.machine = machine;
       this.options = options;
@@ -144,6 +147,11 @@ public final class SimOutbox {
       }
 
       @Override
+      protected boolean takesPresumption() {
+        return isReplaying;
+      }
+
+      @Override
       protected void onSaved(NumberOutcome outcome) {
         if (!row.isSaved()) {
           history.onAnswer(row, Answer.SAVED);
@@ -153,6 +161,7 @@ public final class SimOutbox {
       @Override
       protected void onFailed(boolean isConflict, String reason) {
         Promise.ONCE.require(!isConflict, () -> row + " never changed, yet failed: " + reason);
+        isReplaying |= reason.equals(whyUnproved());
         cluster.world().after(0, () -> exit(sender));
       }
     }

@@ -1,5 +1,6 @@
 package dev.braid.sim.cases;
 
+import dev.braid.sim.world.Machine;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -25,12 +26,18 @@ import java.util.stream.LongStream;
 /** One run of an application with a named producer. It has its map when the constructor returns. */
 final class NamedCopy {
   private final SimCluster cluster;
+  final Machine machine;
   private final Host host;
   private final NamedProducerCore core;
-  private final long id;
+
+  /** A forger would find a name whose ID is another's. */
+  long id;
 
   /** The last failure's, if any. */
   String complaint;
+
+  boolean isReplaying;
+  long deadlineNanos = 10 * SECOND;
 
   NamedCopy(SimCluster cluster, String principal, String topic, String name) {
     this(cluster, principal, topic, name, Numbering.MAX_MEMORY_MILLIS);
@@ -38,7 +45,8 @@ final class NamedCopy {
 
   NamedCopy(SimCluster cluster, String principal, String topic, String name, long memoryMillis) {
     this.cluster = cluster;
-    this.host = cluster.client("c" + cluster.clients().size()).boot();
+    this.machine = cluster.client("c" + cluster.clients().size());
+    this.host = machine.boot();
     var seeds =
         new Contact(cluster.nodes().stream().map(it -> it.machine().address()).toList(), "");
     var router = new ProducerCore(host, seeds, topic, new ProducerBudget(32));
@@ -63,10 +71,22 @@ final class NamedCopy {
 
   /** Returns the outcome of each send's acknowledgement or failure. */
   List<Object> send(long from, long to, LongFunction<Message> rows) {
+    Map<Long, Object> outcomes = begin(from, to, rows);
+    cluster.await("all are answered", () -> outcomes.size() == to - from);
+    return List.copyOf(outcomes.values());
+  }
+
+  /** The outcomes are added as they come. */
+  Map<Long, Object> begin(long from, long to, LongFunction<Message> rows) {
     Map<Long, Object> outcomes = new TreeMap<>();
     for (long number : range(from, to)) {
       NumberedSend send =
-          new NumberedSend(id, number, rows.apply(number), host.loop().nanos() + 10 * SECOND) {
+          new NumberedSend(id, number, rows.apply(number), host.loop().nanos() + deadlineNanos) {
+            @Override
+            protected boolean takesPresumption() {
+              return isReplaying;
+            }
+
             @Override
             protected void onSaved(NumberOutcome outcome) {
               outcomes.put(number, outcome);
@@ -82,7 +102,6 @@ final class NamedCopy {
           };
       host.loop().execute(() -> core.send(send));
     }
-    cluster.await("all are answered", () -> outcomes.size() == to - from);
-    return List.copyOf(outcomes.values());
+    return outcomes;
   }
 }

@@ -2,7 +2,6 @@ package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.SECOND;
 import static dev.braid.protocol.wire.NumberOutcome.DUPLICATE;
-import static dev.braid.protocol.wire.NumberOutcome.PRESUMED_DUPLICATE;
 import static dev.braid.protocol.wire.NumberOutcome.STORED;
 import static dev.braid.sim.cases.NamedCopy.message;
 import static dev.braid.sim.cases.NamedCopy.range;
@@ -78,9 +77,9 @@ class NamedProducerTest {
     assertThat(storedNumbers()).isEqualTo(range(0, 100));
   }
 
-  /** The child's log never saw these records, so it has only what the seal passed on. */
+  /** The child's log never saw these records, so it reads them from its parent. */
   @Test
-  void afterAMoveOnlyTheFirstAndTheLastNumberCanBeCompared() {
+  void afterAMoveEveryNumberIsCompared() {
     LaneInfo lane = createTopic(BY_HAND);
     copy("outbox").sendRows(10, 100);
     admin.move(lane.id(), lane.log() % 3 + 1);
@@ -88,7 +87,7 @@ class NamedProducerTest {
     assertThat(sendChanged(9)).as("numbering that starts again").isEqualTo(CONFLICT);
     assertThat(sendChanged(10)).isEqualTo(CONFLICT);
     assertThat(sendChanged(99)).isEqualTo(CONFLICT);
-    assertThat(sendChanged(50)).isEqualTo(PRESUMED_DUPLICATE);
+    assertThat(sendChanged(50)).isEqualTo(CONFLICT);
     assertThat(storedNumbers()).isEqualTo(range(10, 100));
   }
 
@@ -136,12 +135,11 @@ class NamedProducerTest {
   }
 
   @Test
-  void aReplayOfMoreThanALaneCanCompareIsNoConflict() {
+  void aReplayOfMoreThanALaneRemembersIsNoConflict() {
     createTopic(BY_HAND);
     copy("outbox").sendRows(0, 40_000);
 
-    assertThat(Set.copyOf(copy("outbox").sendRows(0, 40_000)))
-        .containsExactlyInAnyOrder(DUPLICATE, PRESUMED_DUPLICATE);
+    assertThat(Set.copyOf(copy("outbox").sendRows(0, 40_000))).containsExactly(DUPLICATE);
   }
 
   @Test
@@ -164,7 +162,7 @@ class NamedProducerTest {
     cluster.awaitWhole();
 
     List<Object> replay = copy("outbox").sendRows(90, 110);
-    assertThat(replay.subList(0, 10)).isSubsetOf(DUPLICATE, PRESUMED_DUPLICATE);
+    assertThat(replay.subList(0, 10)).containsOnly(DUPLICATE);
     assertThat(replay.subList(10, 20)).containsOnly(STORED);
   }
 

@@ -4,6 +4,7 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.client.core.Link;
 import dev.braid.protocol.wire.AcksReader;
+import dev.braid.protocol.wire.NumberOutcome;
 import dev.braid.protocol.wire.Numbering;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
@@ -87,7 +88,9 @@ public final class NamedProducerCore {
 
   void onSaved(NumberedSend send) {
     check(send.outcome != null, "a numbered send is settled only by its own answer");
-    if (unanswered.remove(send)) {
+    if (send.outcome == NumberOutcome.PRESUMED_DUPLICATE && !send.takesPresumption()) {
+      stop(send.whyUnproved());
+    } else if (unanswered.remove(send)) {
       send.onSaved(send.outcome);
     }
   }

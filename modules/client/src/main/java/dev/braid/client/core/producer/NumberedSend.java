@@ -29,6 +29,18 @@ public abstract class NumberedSend extends Send {
   /** It is synced on a majority, by this send or by an earlier one with its number. */
   protected abstract void onSaved(NumberOutcome outcome);
 
+  /** Whether it may be told of a presumed duplicate. If not, that stops the producer. */
+  protected boolean takesPresumption() {
+    return false;
+  }
+
+  protected final String whyUnproved() {
+    return "the name has passed number "
+        + number
+        + ", and the cluster cannot prove that this message is stored, as when retention has"
+        + " dropped it. If its number is right, send it with the option 'replaying'";
+  }
+
   /**
    * The producer has stopped, and fails its unanswered sends in order. Another copy may store any
    * of them, but for one whose number is in conflict.

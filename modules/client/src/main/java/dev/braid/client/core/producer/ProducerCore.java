@@ -361,7 +361,9 @@ public final class ProducerCore implements Link.Listener {
     redirects++;
     mapFetches += sealed.next() == Refusal.Sealed.RETIRED ? 1 : 0;
     learn(sealed.successors());
-    if (outbox.isInDoubtBefore(sealed.forgottenBeforeMillis()) && !outbox.forgetKept()) {
+    if (named == null
+        && outbox.isInDoubtBefore(sealed.forgottenBeforeMillis())
+        && !outbox.forgetKept()) {
       outbox.fail("its lane was sealed, and no longer remembers it");
     }
     if (successors.size() == 1) {

@@ -1,0 +1,109 @@
+package dev.braid.broker.intake;
+
+import dev.braid.broker.lane.Comparison;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.wire.Operation.ReadLane;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Collects one named producer's records from one lane, from its end backwards, in windows that
+ * grow. Numbers rise in a lane, so it need go back only as far as the number that is asked for.
+ */
+final class NumberScan {
+  private static final long FIRST_WINDOW = 256;
+  private static final long WIDEST_WINDOW = 1 << 16;
+
+  final long lane;
+  final Range range;
+  private final long producer;
+  private final NavigableMap<Long, Long> fingerprints = new TreeMap<>();
+
+  /** It has every number above the first of these, up to the second. */
+  private long completeAbove = Long.MAX_VALUE;
+
+  private long keptUpTo = Long.MAX_VALUE;
+  private long lowestSeen = Long.MAX_VALUE;
+
+  // It is reading forwards through the window from start to end.
+  private long start = ReadLane.END;
+  private long end = ReadLane.END;
+  private long offset = ReadLane.END;
+  private long nextWindow = FIRST_WINDOW;
+
+  /** Retention has dropped what is before the window. */
+  private boolean isCutShort;
+
+  private boolean hasEnded;
+
+  NumberScan(long lane, Range range, long producer) {
+    this.lane = lane;
+    this.range = range;
+    this.producer = producer;
+  }
+
+  boolean mustReadFor(long number) {
+    return !hasEnded && number <= completeAbove;
+  }
+
+  boolean hasDropped(long number) {
+    return number > keptUpTo;
+  }
+
+  Comparison compare(long number, long fingerprint) {
+    Long stored = fingerprints.get(number);
+    if (stored != null) {
+      return stored == fingerprint ? Comparison.SAME : Comparison.DIFFERENT;
+    }
+    return number > completeAbove && !hasDropped(number) ? Comparison.ABSENT : Comparison.UNKNOWN;
+  }
+
+  ReadLane nextRead() {
+    return new ReadLane(lane, range, offset);
+  }
+
+  /** Keeps no number below {@code lowestWanted}. */
+  void onPage(Page page, long lowestWanted) {
+    for (Page.Reader items = new Page.Reader(page); items.hasNext(); ) {
+      byte[] record = items.nextItem().record();
+      if (Records.producer(record, 0) == producer) {
+        long number = Records.counter(record, 0, record.length);
+        lowestSeen = Math.min(lowestSeen, number);
+        if (lowestWanted <= number && number <= keptUpTo) {
+          fingerprints.put(number, Records.id(record, 0, record.length).fingerprint());
+        }
+      }
+    }
+    isCutShort |= page.from() > offset;
+    offset = page.to();
+    if (offset >= end || page.to() == page.from()) {
+      endWindow();
+    }
+  }
+
+  private void endWindow() {
+    end = Math.min(start, offset);
+    start = Math.max(0, end - nextWindow);
+    offset = start;
+    nextWindow = Math.min(4 * nextWindow, WIDEST_WINDOW);
+    hasEnded = isCutShort || end == 0;
+    completeAbove = hasEnded && !isCutShort ? -1 : lowestSeen;
+  }
+
+  void onRetired() {
+    hasEnded = true;
+  }
+
+  int size() {
+    return fingerprints.size();
+  }
+
+  /** A replay needs its lowest numbers first. */
+  void dropUpperHalf() {
+    for (int left = size() / 2; left > 0; left--) {
+      keptUpTo = fingerprints.pollLastEntry().getKey() - 1;
+    }
+  }
+}

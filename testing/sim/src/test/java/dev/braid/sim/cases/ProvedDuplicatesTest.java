@@ -1,0 +1,217 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static dev.braid.protocol.wire.NumberOutcome.DUPLICATE;
+import static dev.braid.protocol.wire.NumberOutcome.PRESUMED_DUPLICATE;
+import static dev.braid.protocol.wire.NumberOutcome.STORED;
+import static dev.braid.sim.cases.NamedCopy.message;
+import static dev.braid.sim.cases.NamedCopy.range;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.client.SendException;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.sim.cluster.SimAdmin;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A named producer's row is confirmed only if it is stored, whatever its numbering does. */
+class ProvedDuplicatesTest {
+  private static final String TOPIC = "payments";
+  private static final TopicSettings BY_HAND = TopicSettings.DEFAULT.withSplitting(false);
+  private static final SendException.Outcome UNKNOWN = SendException.Outcome.UNKNOWN;
+  private static final SendException.Outcome CONFLICT = SendException.Outcome.NOT_WRITTEN;
+
+  private final SimCluster cluster = SimCluster.start(3);
+  private final SimAdmin admin = cluster.admin();
+
+  @Test
+  void aSkippedRowIsAConflictAfterASplitAndAfterARestart() {
+    LaneInfo lane = createTopic(1, BY_HAND);
+    sendAllBut50("outbox");
+    admin.split(lane.id(), 4);
+    assertThat(copy("outbox").sendRows(50, 51)).containsExactly(CONFLICT);
+
+    restart();
+    assertThat(copy("outbox").sendRows(50, 51)).containsExactly(CONFLICT);
+    assertThat(copy("outbox").sendRows(51, 100)).containsOnly(DUPLICATE);
+  }
+
+  @Test
+  void aSkippedRowIsAConflictInALaneThatHasNoEarlierRowOfItsName() {
+    createTopic(60, BY_HAND);
+    for (int name = 0; name < 10; name++) {
+      sendAllBut50("outbox" + name);
+      assertThat(copy("outbox" + name).sendRows(50, 51)).containsExactly(CONFLICT);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "number-reused-across-logs", failure = "STORED")
+  void aNumberThatIsReusedInAnotherLogIsAConflict() {
+    createTopic(60, BY_HAND);
+    copy("outbox").sendRows(0, 1);
+    for (long key : range(1, 10)) {
+      assertThat(copy("outbox").send(0, 1, _ -> Message.of("shop" + key, "order", new byte[1])))
+          .containsExactly(CONFLICT);
+    }
+  }
+
+  @Test
+  void nothingIsStoredPastAConflict() {
+    createTopic(1, BY_HAND);
+    copy("outbox").send(1, 11, it -> message("order", "" + it));
+
+    List<Object> answers =
+        copy("outbox").send(1, 13, it -> message("order", it == 10 ? "x" : "" + it));
+    cluster.world().runFor(SECOND);
+
+    assertThat(answers.subList(0, 9)).containsOnly(DUPLICATE);
+    assertThat(answers.get(9)).isEqualTo(CONFLICT);
+    assertThat(stored()).map(it -> it.id().counter()).isEqualTo(range(1, 11));
+  }
+
+  @Test
+  void aRowThatRetentionHasDroppedIsUnknownUnlessTheCallerIsReplaying() {
+    createTopic(
+        1,
+        new TopicSettings(
+            10_000, TopicSettings.UNLIMITED, false, TopicSettings.UNLIMITED, 64 << 20));
+    copy("outbox").sendRows(0, 100);
+    cluster.world().runFor(120 * SECOND);
+    assertThat(stored()).isEmpty();
+    LaneInfo lane = admin.openLanes(TOPIC).getFirst();
+    admin.move(lane.id(), lane.log() % 3 + 1);
+
+    NamedCopy wary = copy("outbox");
+    assertThat(wary.sendRows(97, 102)).containsOnly(UNKNOWN);
+    cluster.world().runFor(SECOND);
+    assertThat(stored()).as("the rows behind it").isEmpty();
+    assertThat(wary.complaint).contains("cannot prove");
+    NamedCopy replaying = copy("outbox");
+    replaying.isReplaying = true;
+    assertThat(replaying.sendRows(97, 102))
+        .containsExactly(PRESUMED_DUPLICATE, PRESUMED_DUPLICATE, DUPLICATE, STORED, STORED);
+  }
+
+  @Test
+  void anotherPrincipalCannotPassANamesNumbers() {
+    createTopic(1, BY_HAND);
+    NamedCopy victim = copy("outbox");
+    victim.sendRows(0, 10);
+    NamedCopy forger = new NamedCopy(cluster, "forger", TOPIC, "collision");
+    forger.id = victim.id;
+
+    assertThat(forger.sendRows(1_000, 1_001)).containsExactly(UNKNOWN);
+    assertThat(forger.complaint).contains("another principal");
+    assertThat(victim.sendRows(10, 20)).containsOnly(STORED);
+  }
+
+  @Test
+  void aSendOutlastsASplitInALongCut() {
+    LaneInfo lane = createTopic(1, BY_HAND);
+    NamedCopy patient = copy("outbox");
+    patient.deadlineNanos = 600 * SECOND;
+    patient.sendRows(0, 1);
+    cluster.world().network().isolate(patient.machine);
+    var answers = patient.begin(1, 2, _ -> message("order", "late"));
+    admin.split(lane.id(), 2);
+    cluster.world().runFor(165 * SECOND);
+    cluster.world().network().heal();
+
+    cluster.await("it is answered", () -> !answers.isEmpty());
+    assertThat(answers.values()).containsExactly(STORED);
+  }
+
+  @Test
+  void aReplayOfMoreThanOneSearchHoldsIsProved() {
+    LaneInfo lane = createTopic(1, BY_HAND);
+    NamedCopy first = copy("outbox");
+    first.deadlineNanos = 60 * SECOND;
+    assertThat(Set.copyOf(first.sendRows(0, 70_000))).containsExactly(STORED);
+    admin.move(lane.id(), lane.log() % 3 + 1);
+
+    NamedCopy second = copy("outbox");
+    second.deadlineNanos = 60 * SECOND;
+    assertThat(Set.copyOf(second.sendRows(0, 70_000))).containsExactly(DUPLICATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void whateverTheNumberingEachConfirmedRowIsStoredAndNoConflictIs(int seed) {
+    createTopic(1, BY_HAND);
+    Random random = new Random(seed);
+    List<Object> everyAnswer = new ArrayList<>();
+    for (int run = 0; run < 40; run++) {
+      disturb(random);
+      int from = Math.max(0, 8 * run + random.nextInt(-30, 10));
+      String edition = random.nextInt(4) == 0 ? "reused-" : "row-";
+      List<Object> answers =
+          copy("outbox").send(from, from + 10, it -> message(edition + it, edition + it));
+      List<String> values =
+          stored().stream().map(it -> new String(it.message().value(), UTF_8)).toList();
+
+      assertThat(values).doesNotHaveDuplicates();
+      for (int i = 0; i < answers.size(); i++) {
+        if (answers.get(i) == CONFLICT) {
+          assertThat(values).doesNotContain(edition + (from + i));
+        } else if (answers.get(i) == UNKNOWN) {
+          assertThat(answers).as("only a conflict stops it").contains(CONFLICT);
+        } else {
+          assertThat(values).contains(edition + (from + i));
+        }
+      }
+      everyAnswer.addAll(answers);
+    }
+    assertThat(everyAnswer).contains(STORED, DUPLICATE, CONFLICT);
+  }
+
+  private void disturb(Random random) {
+    List<LaneInfo> open = admin.openLanes(TOPIC);
+    int choice = random.nextInt(8);
+    if (choice == 0) {
+      restart();
+    } else if (choice < 3 && open.size() == 1) {
+      admin.split(open.getFirst().id(), 4);
+    } else if (choice < 3) {
+      admin.merge(open);
+    }
+  }
+
+  private void restart() {
+    cluster.nodes().forEach(node -> node.machine().losePower());
+    cluster.nodes().forEach(SimNode::start);
+    cluster.awaitWhole();
+  }
+
+  private void sendAllBut50(String name) {
+    NamedCopy copy = copy(name);
+    assertThat(copy.sendRows(0, 50)).containsOnly(STORED);
+    assertThat(copy.sendRows(51, 100)).containsOnly(STORED);
+  }
+
+  private NamedCopy copy(String name) {
+    return new NamedCopy(cluster, "", TOPIC, name);
+  }
+
+  private LaneInfo createTopic(int lanes, TopicSettings settings) {
+    admin.createTopic(TOPIC, lanes, settings);
+    cluster.world().runFor(2 * SECOND);
+    return admin.openLanes(TOPIC).getFirst();
+  }
+
+  private List<Delivery> stored() {
+    return admin.view().lanes().stream().flatMap(lane -> admin.read(lane.id()).stream()).toList();
+  }
+}
