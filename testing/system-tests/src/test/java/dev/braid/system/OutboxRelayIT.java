@@ -1,13 +1,13 @@
 package dev.braid.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.braid.protocol.model.Range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.examples.LocalPostgres;
 import dev.braid.examples.OutboxRelay;
 import dev.braid.examples.PostgresLedger;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.view.GroupLag;
 import dev.braid.view.Snapshot;

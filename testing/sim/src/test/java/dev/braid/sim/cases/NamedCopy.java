@@ -1,6 +1,5 @@
 package dev.braid.sim.cases;
 
-import dev.braid.sim.world.Machine;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,6 +15,7 @@ import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.NumberOutcome;
 import dev.braid.protocol.wire.Numbering;
 import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
