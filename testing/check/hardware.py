@@ -4,6 +4,7 @@ import os
 import shutil
 import struct
 import subprocess
+import tempfile
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -15,6 +16,15 @@ EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 
 def sh(command):
     return subprocess.run(command, shell=True, check=True, stdout=subprocess.PIPE, text=True, timeout=60).stdout
+
+
+def captured(command, **options):
+    """Its output goes through a file, since `consume` refuses a pipe."""
+    with tempfile.TemporaryFile("w+") as out:
+        done = subprocess.run(command, text=True, timeout=200, stdout=out, **options)
+        out.seek(0)
+        done.stdout = out.read()
+    return done
 
 
 def within(seconds, condition, pause=0.05):

@@ -4,13 +4,13 @@ from __future__ import annotations
 import json
 import math
 import signal
-import subprocess
 from collections import defaultdict
 from collections.abc import Callable
 from time import sleep
 from typing import Any
 
 import record
+from hardware import captured
 from judge import Judge
 
 from timetables import timetable
@@ -74,7 +74,7 @@ def fail_copiers(s: Any, start: Callable[[str], Any]) -> None:
 
 
 def braid(s: Any, command: str, *options: str) -> str:
-    return subprocess.run([s.braid, *command.split(), *options], text=True, stdout=subprocess.PIPE, timeout=200, check=True).stdout
+    return captured([s.braid, *command.split(), *options], check=True).stdout
 
 
 def judge_restore(s: Any, manifest: int, judge: Judge, lost: float) -> None:

@@ -381,7 +381,8 @@ def declared(s):
         save(late)
         sleep(5)
         s.fact("O16", not set(late) & set(open("/run/old-worker").read().split()), "the restored cluster served the old worker")
-        got = client("consume", "side", "--group=side", "--idle=5s", stdout=PIPE).communicate(timeout=60)[0].split()
+        client("consume", "side", "--group=side", "--idle=5s", stdout=open("/run/new-worker", "w")).wait(timeout=60)
+        got = open("/run/new-worker").read().split()
         s.fact("O16", got == early + late, f"the group got {len(got)} lines, and not the backup's 200 and the 200 since")
         s.command("topic create abandoned --lanes 2")
         for process in worker, producer:

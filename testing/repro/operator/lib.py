@@ -92,10 +92,13 @@ def stop(*which, how=signal.SIGTERM):
 
 def run(*words, stdin="", braid=BRAID, seeds=SEEDS, limit=100):
     command = [braid, *map(str, words)] + (["--seeds", seeds] if seeds else [])
-    try:
-        done = subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=limit, check=False)
-    except subprocess.TimeoutExpired as late:
-        done = subprocess.CompletedProcess(command, 124, (late.stdout or b"").decode(), "timed out")
+    with tempfile.TemporaryFile("w+") as out:  # `consume` refuses a pipe.
+        try:
+            done = subprocess.run(command, input=stdin, stdout=out, stderr=subprocess.PIPE, text=True, timeout=limit, check=False)
+        except subprocess.TimeoutExpired:
+            done = subprocess.CompletedProcess(command, 124, "", "timed out")
+        out.seek(0)
+        done.stdout = out.read()
     done.text = (done.stdout + done.stderr).strip()
     return done
 

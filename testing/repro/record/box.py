@@ -89,10 +89,12 @@ class Box:
                                 env=dict(os.environ, **clock, JAVA_OPTS="-XX:-UsePerfData -XX:TieredStopAtLevel=1 " + options))
 
     def cli(self, command, host=None, input=None, seeds=None):
-        it = self.spawn(host, "cli", *command.split(), "--seeds", seeds or self.seeds,
-                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-        text = it.communicate(input)[0]
-        return it.returncode, text.strip()
+        with tempfile.TemporaryFile("w+") as out:  # `consume` refuses a pipe.
+            it = self.spawn(host, "cli", *command.split(), "--seeds", seeds or self.seeds,
+                            stdin=subprocess.PIPE, stdout=out, stderr=subprocess.STDOUT)
+            it.communicate(input)
+            out.seek(0)
+            return it.returncode, out.read().strip()
 
     def must(self, command, **how):
         status, text = self.cli(command, **how)

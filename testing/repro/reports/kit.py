@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -38,7 +39,10 @@ def spawn(log, *command, **more):
 
 def command(*words, text="", limit=100):
     began = now()
-    done = subprocess.run([BRAID, *map(str, words)], input=text, capture_output=True, text=True, timeout=limit, check=False)
+    with tempfile.TemporaryFile("w+") as out:  # `consume` refuses a pipe.
+        done = subprocess.run([BRAID, *map(str, words)], input=text, stdout=out, stderr=subprocess.PIPE, text=True, timeout=limit, check=False)
+        out.seek(0)
+        done.stdout = out.read()
     with open("commands.log", "a") as log:
         print(f"{now() - began:.1f} s, status {done.returncode}:", *words, file=log)
     return done

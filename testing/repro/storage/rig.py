@@ -50,7 +50,11 @@ def stop(n, how=signal.SIGKILL):
     node = nodes.pop(n); node.send_signal(how); node.wait()
 
 def ask(*words, text=None, seeds=SEEDS, limit=90):
-    return subprocess.run([BRAID, *map(str, words), "--seeds", seeds], input=text or "", capture_output=True, text=True, timeout=limit, check=False)
+    with tempfile.TemporaryFile("w+") as out:  # `consume` refuses a pipe.
+        done = subprocess.run([BRAID, *map(str, words), "--seeds", seeds], input=text or "", stdout=out, stderr=subprocess.PIPE, text=True, timeout=limit, check=False)
+        out.seek(0)
+        done.stdout = out.read()
+    return done
 
 def must(*words, **more):
     answer = ask(*words, **more)

@@ -79,7 +79,10 @@ def last(text):
 
 
 def run(*command, text="", check=True, seconds=90):
-    done = subprocess.run(list(map(str, command)), env=ENV, input=text, text=True, capture_output=True, timeout=seconds, check=False)
+    with tempfile.TemporaryFile("w+") as out:  # `consume` refuses a pipe.
+        done = subprocess.run(list(map(str, command)), env=ENV, input=text, text=True, stdout=out, stderr=subprocess.PIPE, timeout=seconds, check=False)
+        out.seek(0)
+        done.stdout = out.read()
     need(not check or done.returncode == 0, f"{command[1:]} failed: {done.stdout[-300:]}{done.stderr[-900:]}")
     return done
 

@@ -1,5 +1,6 @@
 # What the scripts share: nodes on loopback, and commands to them. Set first_port, and source this
 # with the script's arguments, which are the checkout and the case.
+source "$(dirname "${BASH_SOURCE[0]}")/output.bash"
 set -u
 braid=$(readlink -f "${1:?give the checkout}")/braid case=${2:-trigger} port=${PORT:-$first_port}
 work=$(mktemp -d) pid=()
@@ -8,7 +9,7 @@ trap 'exec 2>/dev/null; kill -9 "${pid[@]}"; wait; rm -rf "$work"' EXIT
 
 say() { printf '%4d s  %s\n' $SECONDS "$*"; }
 give_up() { say "cannot tell: $1" && exit 2; }
-ask() { timeout 150 "$braid" "$@" --seeds "$seeds" 2>>"$work/client.log"; }
+ask() { filed timeout 150 "$braid" "$@" --seeds "$seeds" 2>>"$work/client.log"; }
 start() { # ID, more flags. It listens at place $at, or at that of its ID.
   "$braid" server --id "$1" --listen "127.0.0.1:$((port + ${at:-$1}))" --http off --machine "m$1" \
     --seeds "$seeds" --data "$work/$1" "${@:2}" >>"$work/$1.log" 2>&1 &

@@ -3,6 +3,7 @@
 # and the variables that Compose or Helm gives. The cluster is founded as the guide says, and keeps
 # its messages through a restart of every node.
 # Usage: containers.sh RELEASE compose|helm. Takes root, and docker-compose or helm.
+source "$(dirname "${BASH_SOURCE[0]}")/output.bash"
 source "$(dirname "$0")/isolated.bash"
 deploy=${braid%/*}/deploy dockerfile=${braid%/*}/deploy/container/Dockerfile
 user=$(sed -n 's/^USER //p' "$dockerfile") entry=$(sed -n 's/^ENTRYPOINT \["\(.*\)"\]/\1/p' "$dockerfile")
@@ -15,7 +16,8 @@ enter() {
   mapfile -t variables < <(sed "s,=/var/lib/braid,=$work/volumes/$1,; s,=/etc/braid,=$work/keys,; s,=0.0.0.0,=${at:-0.0.0.0}," "$1.env")
   exec setpriv --reuid "${user%:*}" --regid "${user#*:}" --clear-groups env "${variables[@]}" JAVA_OPTS="$JAVA_OPTS" "$work/image$entry" "${@:2}"
 }
-ask() { (enter braid "$@") 2>>client.log; }
+client() (enter braid "$@")
+ask() { filed client "$@" 2>>client.log; }
 start_all() {
   for n in "${!nodes[@]}"; do
     at=${addresses[n]:-} enter "${nodes[n]}" server >>"$n.log" 2>&1 &

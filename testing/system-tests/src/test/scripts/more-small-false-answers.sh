@@ -11,6 +11,7 @@
 #
 # The control does all four without their triggers. Ends with 1 if the answer is wrong, 0 if not, and 2 if
 # it could not tell. It uses the port PORT (24500).
+source "$(dirname "${BASH_SOURCE[0]}")/output.bash"
 set -u
 braid=$(readlink -f "${1:?give the checkout}")/braid case=${2:?give the case} port=${PORT:-24500} load=
 work=$(mktemp -d) && cd "$work" || exit 2
@@ -20,7 +21,7 @@ trap 'kill $load 2>/dev/null; "$braid" cluster down >/dev/null; rm -rf "$work"' 
 
 key() {
   printf '{"key":"shop%s","sub_key":"order%s","value":"1"}\n' "$1" "$1" | "$braid" produce pay --json || return 0
-  ! "$braid" consume pay --group g --json --idle 3s | grep -F '?'
+  ! filed "$braid" consume pay --group g --json --idle 3s | grep -F '?'
 }
 mark() { printf '%s{"key":"shop","value":{"cents":1}}\n{"key":"shop","value":"2"}\n' "$1" | "$braid" produce pay --json; }
 hot() {

@@ -12,6 +12,7 @@
 #
 # Ends with 0 if every acknowledged message is delivered, 1 if not, and 2 if the set-up failed.
 # It needs root and iproute2, and runs in namespaces of its own.
+source "$(dirname "${BASH_SOURCE[0]}")/output.bash"
 set -uo pipefail
 [[ ${INSIDE:-} ]] || INSIDE=1 exec unshare --net --pid --mount-proc --kill-child bash "$0" "$@"
 braid=$(readlink -f "${1:?give the checkout}")/braid mode=${2:-trigger}
@@ -28,7 +29,7 @@ boot() { # a host, with no sockets left from before; and its switch
     ip -n "h$1" link set lo up && plug "$1" "$2" || give_up "no network"
 }
 ask() { # on a host, of its node
-  JAVA_OPTS="-Xmx512m -XX:-UsePerfData" nsenter --net="/run/netns/h$1" "$braid" "${@:2}" --seeds "10.0.0.$1:7400"
+  JAVA_OPTS="-Xmx512m -XX:-UsePerfData" filed nsenter --net="/run/netns/h$1" "$braid" "${@:2}" --seeds "10.0.0.$1:7400"
 }
 start() { # host, ID, more flags
   JAVA_OPTS=-XX:-UsePerfData nsenter --net="/run/netns/h$1" "$braid" server --id "$2" --listen "10.0.0.$1:7400" \

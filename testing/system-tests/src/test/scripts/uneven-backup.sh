@@ -10,6 +10,7 @@
 # what is sent afterwards.
 #
 # Ends with 0 if it does, 1 if not, and 2 if the set-up failed. It uses 5 ports from PORT (21300).
+source "$(dirname "${BASH_SOURCE[0]}")/output.bash"
 set -uo pipefail
 braid=$(readlink -f "${1:?give the checkout}")/braid mode=${2:-topic} port=${PORT:-21300}
 work=$(mktemp -d)
@@ -19,7 +20,7 @@ trap '{ kill -9 "${pid[@]}"; wait; } 2>/dev/null; [[ ${KEEP:-} ]] || rm -rf "$wo
 
 give_up() { echo "set-up failed: $1" && exit 2; }
 broken() { echo "$mode: $1" && status=1; }
-ask() { JAVA_OPTS=-Xmx512m "$braid" "$@" --seeds "$seeds"; }
+ask() { JAVA_OPTS=-Xmx512m filed "$braid" "$@" --seeds "$seeds"; }
 start() {
   "$braid" server --id "$1" --listen "127.0.0.1:$((port + $1))" --http off --machine "m$1" \
     --seeds "$seeds" --data "$work/$1" "${@:2}" >>"$work/$1.log" 2>&1 &
