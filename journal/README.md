@@ -20,6 +20,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A review of compaction](review-storage.md): four ways for a nearly full disk to stop a replica
 - [A hole in the log](holes.md): power cut or damage, and why no command revives a log from one copy
 - [Reading, archiving and restoring a topic](archive.md): a group that copies, and a restore in passes
+- [An archive's progress follows its manifests](progress-follows-the-manifest.md): why a copier waits, and for what
 - [A second site](mirror.md): watermarks for each source lane, roles in names, and groups placed by samples
 - [Getting messages out of a stopped node](export.md): what an export can prove, and what it only names
 - [Lost and full disks](lost-and-full-disks.md): two empty replicas, and a reserve that followers keep

@@ -1,24 +1,25 @@
 # archive-readable-by-all
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-Class: Crash or hole.
+With a umask of 022, any user of the machine could read the messages of an archive in a folder.
 
-- Steps: with the usual umask of 022, run `braid archive run payments` into a folder. As another user, search it for a payment.
-- Expected: it is private, like a node's logs (0700) and credentials (0600) under the same umask.
-- Got: folders are 0755 and objects 0644, with values in the clear. history.md says that whoever can read the store can read every message, but not that Braid makes the store readable by all.
-- Cause: `FolderStore` sets no permissions, unlike the server's `Folders`.
+## Cause
 
-The cause and the proposed fix come from reading a5a6928b.
+The folder store set no permissions.
 
 ## Fix
 
-None has been tried yet.
+It makes folders with 0700 and files with 0600.
+
+## Cost
+
+Copiers and readers of one folder must be one user. What a5a6928b wrote keeps its modes.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/user/archive-readable-by-all).
+`FolderStoreTest.whatItWritesIsPrivate`

@@ -1,23 +1,25 @@
 # bookmark-passes-dropped-lines
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-Loss, at the reader. H2.
-- Trigger: `read --bookmark place | loader`; the loader fails before it has taken one byte.
-- Effect: `read` ends with 0, and the next run gives 0 of 200.
-- Runs: 2 of 2. Control: a sound loader, 200.
-- Cause: `ReadCommand.java:178-179`. Fix: `OutputPipe.awaitEmpty` before each bookmark, as `consume` does.
+In `read --bookmark place | loader`, the loader failed before it had taken a byte. The read ended with 0, and the next gave none of the 200 lines.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+The bookmark was saved once the lines were in the pipe.
 
 ## Fix
 
-None has been tried yet.
+It is saved once they have been taken out. If the reader goes before the read ends, the bookmark goes back to where that run began, since the reader may have buffered any of its lines.
+
+## Cost
+
+A read with a bookmark waits for its reader. Nothing tells the writer of a pipe that its reader failed after the last line; `consume --exec` is for that.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/suspects/bookmark-passes-dropped-lines).
+`ConsumeIT.aBookmarkPassesNothingThatADeadReaderLeftInItsPipe`

@@ -1,24 +1,25 @@
 # half-an-answer-is-committed
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Loss.** O14.1, B10.
-- **Trigger:** the program of `consume --exec` dies after it has written an ID, and before the rest of that line. Here it writes the ID, books the payment, and then writes a newline or ` retry WHY`.
-- **Effect:** the message is committed and never comes again: 9 of 10 were booked, with a lag of 0. `consume` says "Unanswered messages will be delivered again".
-- **Runs:** 2 of 2. **Control** (whole lines): 10 of 10.
-- **Cause:** `ProgramSink.java:72` reads with `Lines`, which at the end of the stream returns an unended line (`Lines.java:47`). A bare ID is a prefix of `ID retry`, and means success.
-- **Fix:** ignore an answer that has no newline.
+A program of `consume --exec` died after it had written an ID, and before the rest of its line. The message was committed, and never booked.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+The last line of a stream counted without its newline, and a bare ID means success.
 
 ## Fix
 
-None has been tried yet.
+An answer counts only with its newline.
+
+## Cost
+
+A program that leaves the newline off its last answer gets that message again.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/groups/half-an-answer-is-committed.sh).
+`ConsumeIT.anAnswerThatWasCutShortIsNotCommitted`

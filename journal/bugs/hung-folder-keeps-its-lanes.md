@@ -1,24 +1,25 @@
 # hung-folder-keeps-its-lanes
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Stop.** N68.
-- **Trigger:** the folder hangs for one of two copiers, as a network mount does.
-- **Effect:** after 130 s, 0 of 1,000 new messages are archived, and nothing is logged. The promise is 45 s.
-- **Runs:** 2 of 2. **Control** (that copier frozen): all archived within seconds.
-- **Cause:** only `S3Store.java:27` has the limit. `FolderStore` has none.
-- **Fix:** let `Attempt.runUntil` fail when a batch or a manifest has taken 45 s.
+The folder hung for one of two copiers. After 130 s, none of 1,000 new messages was archived.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+Only a bucket's calls had a limit.
 
 ## Fix
 
-None has been tried yet.
+A folder's calls run on other threads, and fail after the same 45 s.
+
+## Cost
+
+A hand-over for each call, and a thread for each that hangs.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/copies/hung-folder-keeps-its-lanes).
+`FolderStoreTest.aCallThatHangsFails`

@@ -1,17 +1,25 @@
 # pipe-with-idle-loses-lines
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-With `--idle` and no `--accept-loss`, a killed reader missed 1,180 of 5,000. It takes one fault.
+`consume --idle` fed a pipe without `--accept-loss`. Its reader was killed, and missed 1,180 of 5,000 messages.
+
+## Cause
+
+`--idle` and `--count` excused the flag, though they do nothing about the reader's buffer.
 
 ## Fix
 
-None has been tried yet.
+Every pipe needs `--accept-loss`. The error names `--exec`, a file and `braid read`. Even one line is lost if its reader dies with it; and to print it without committing would give a loop of `--count 1` the same payment for ever.
+
+## Cost
+
+Scripts that pipe `consume` must change: see the changelog.
 
 ## Test
 
-Cannot be tested: it was seen in a run by hand, and no script has been written yet.
+`ConsumeIT.whatIsLeftInAPipeIsDeliveredAgain`

@@ -1,24 +1,25 @@
 # read-skips-a-lane-without-a-manifest
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Wrong answer.** H1, H2, H3.
-- **Trigger:** a copier is killed in the 350 ms between a receipt and its manifest, and stays down for the retention. The lane is sealed with no later message.
-- **Effect:** `read --archive` gives a sub-key's second message without its first, ends with 0, and says "all from the topic's beginning". Its bookmark skips the first for good, though the archive later has it.
-- **Runs:** 2 of 2. **Control** (killed a second later): both given.
-- **Cause:** `LiveReader.java:40-43` assumes that no lane is retired before it is in a manifest.
-- **Fix:** as for ended-archive-lets-messages-expire; or fail if the newest manifest lists as live a lane that is retired.
+A copier was killed between a receipt and its manifest. The lane was sealed and retired, and `read --archive` gave a sub-key's second message without its first.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+A read assumes that no lane is retired before a manifest has it, but the copier had reported progress at the receipt.
 
 ## Fix
 
-None has been tried yet.
+[Progress follows the manifest](../progress-follows-the-manifest.md), which makes that true.
+
+## Cost
+
+That of [ended-archive-lets-messages-expire](ended-archive-lets-messages-expire.md).
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/copies/read-skips-a-lane-without-a-manifest).
+`ArchiveFaultsIT.anArchiveThatCannotGoOnCommitsNothingMore` shows that a receipt alone commits nothing.

@@ -1,24 +1,25 @@
 # switch-strands-an-archive
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Loss.** H3, H11, N5.
-- **Trigger:** a planned switch while the archive is further behind than the retention, here because its volume is read-only.
-- **Effect:** the switch ends with 0, though the standby has dropped what East holds for the archive. East's copier then ends at every start with `there is no topic 'payments'`, and East's "tail" is empty. After step 2 of the way back, 1,000 of 1,000 acknowledged messages are nowhere. After any switch, a restarted copier cannot finish East's archive.
-- **Runs:** 2 of 2. **Control** (volume mended first): none lost.
-- **Cause:** `Opening.java:35` finds the topic by its plain name. `SiteTopic.java:73` hides archives' groups from `Switchover.rehearse`.
-- **Fix:** find the topic by the archive's identity, whatever its role. Let a switch wait for archives as for groups with workers.
+A topic was switched while its archive was further behind than the retention. The copier then ended with `there is no topic`, and after the runbook's way back, 1,000 of 1,000 messages were nowhere.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+A copier found its topic by name, which a fence changes. A switch ignored archives' groups.
 
 ## Fix
 
-None has been tried yet.
+A copier finds the topic by the ID in its archive. Before the fence, a switch waits until each archive has what the source then has.
+
+## Cost
+
+An archive that is stopped and behind holds up a planned switch, until it is run or ended. The pause in writes is no longer.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/copies/switch-strands-an-archive).
+`ArchiveFaultsIT.aSwitchWaitsForAnArchiveAndKeepsGroupsThatAreNamedLikeOne` and `aCopierFinishesTheArchiveOfAFencedTopic`

@@ -5,11 +5,13 @@ import dev.braid.client.core.worker.HandlerLimits;
 import dev.braid.client.core.worker.PageInbox;
 import dev.braid.client.core.worker.WorkerCore;
 import dev.braid.net.FailStop;
+import dev.braid.protocol.model.SlicePages;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -59,6 +61,9 @@ public final class Copier implements AutoCloseable {
   private final Semaphore room;
   private final ExecutorService threads;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+  /** Completes when the sink has done its work on the last batch to be begun. */
+  private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
   /** Completes when the last batch to be begun has been committed. */
   private CompletableFuture<Void> committed = CompletableFuture.completedFuture(null);
@@ -139,21 +144,28 @@ public final class Copier implements AutoCloseable {
   }
 
   private void begin(PageInbox.Batch batch) {
+    List<SlicePages> parts = batch.parts();
+    written =
+        CompletableFuture.supplyAsync(() -> sink.prepare(parts), threads)
+            .thenAcceptBothAsync(written, (rest, earlier) -> rest.run(), threads)
+            .whenComplete(this::stopIfFailed);
     committed =
-        CompletableFuture.supplyAsync(() -> sink.prepare(batch.parts()), threads)
-            .thenAcceptBoth(
+        written
+            .runAfterBothAsync(
                 committed,
-                (commit, earlier) -> {
-                  commit.run();
+                () -> {
+                  sink.awaitSafe(parts);
                   inbox.confirm(batch);
                   room.release();
-                })
-            .whenComplete(
-                (done, failure) -> {
-                  if (failure != null) {
-                    stopped.completeExceptionally(failure);
-                  }
-                });
+                },
+                threads)
+            .whenComplete(this::stopIfFailed);
+  }
+
+  private void stopIfFailed(Void unused, Throwable failure) {
+    if (failure != null) {
+      stopped.completeExceptionally(failure);
+    }
   }
 
   /** Completes when it has stopped, or fails with what stopped it. */

@@ -2,6 +2,7 @@ package dev.braid.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.braid.client.Producer;
 import dev.braid.protocol.model.GroupSettings;
@@ -34,6 +35,7 @@ class ConsumeIT {
         id=${BASH_REMATCH[1]} value=${BASH_REMATCH[2]}
         case $value:$1 in
           100:dies) kill -9 $$ ;;
+          100:stutters) printf %s "$id" && exit 3 ;;
           100:ignores) continue ;;
           100:chats) echo scoring && continue ;;
           100:retries) ((++tries < 3)) && echo "$id retry busy" && continue ;;
@@ -78,6 +80,59 @@ class ConsumeIT {
   }
 
   @Test
+  void anAnswerThatWasCutShortIsNotCommitted() {
+    assertThat(consume(1, "--exec 'bash program stutters'").err()).contains("status 3");
+    assertThat(consume(0, "--count 101").out().lines()).contains("100");
+  }
+
+  @Test
+  void noProgramIsLeftRunningAfterASignal() throws IOException {
+    // It answers for as long as its input lasts, and then stays.
+    String program = "echo $$ >pid; bash program well; exec sleep 600";
+    ProcessBuilder command =
+        release.command(
+            "consume pay --group fraud --handler-timeout 10s --seeds " + cluster.seeds());
+    command.command().addAll(List.of("--exec", program));
+    Process consume = command.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    try {
+      awaitLag(0);
+    } finally {
+      consume.destroy();
+      consume.onExit().join();
+    }
+    String pid = Files.readString(release.folder.resolve("pid")).strip();
+    Wait.until(() -> assertThat(release.shell("cat /proc/" + pid + "/cmdline").out()).isEmpty());
+  }
+
+  @Test
+  void linesThatAreNotSyncedMoveNeitherAGroupNorABookmark() {
+    assumeTrue(release.shell("strace -o /dev/null true").status() == 0, "it needs strace");
+    String failing =
+        "touch lines; strace -f --seccomp-bpf -o /dev/null -P $PWD/lines -e trace=fsync -e"
+            + " inject=fsync:error=EIO ./braid %s --seeds %s >>lines";
+    for (String command :
+        List.of("consume pay --group fraud --count 500", "read pay --bookmark place")) {
+      Release.Ended ended = release.shell(failing.formatted(command, cluster.seeds()));
+      assertThat(ended.status()).as(ended.err()).isOne();
+      assertThat(ended.err()).contains("sync");
+    }
+    assertThat(lag().group().lagMessages()).isEqualTo(MESSAGES);
+    assertThat(read("").out().lines()).hasSize(MESSAGES);
+  }
+
+  @Test
+  void aBookmarkPassesNothingThatADeadReaderLeftInItsPipe() {
+    assertThat(read("--count 200 | { read -r; sleep 0.5; }").status()).isOne();
+    assertThat(read("| cat").out().lines()).hasSize(MESSAGES);
+    assertThat(read("| cat").out()).isEmpty();
+  }
+
+  private Release.Ended read(String rest) {
+    return release.shell(
+        "./braid read pay --bookmark place --timeout 90s --seeds " + cluster.seeds() + " " + rest);
+  }
+
+  @Test
   void aRejectedMessageIsDeadLetteredAndASignalLosesNothing() throws IOException {
     cluster.admin.setDeadLetters("pay", "fraud", "dead", 3);
     ProcessBuilder command =
@@ -101,18 +156,22 @@ class ConsumeIT {
 
   @Test
   void whatIsLeftInAPipeIsDeliveredAgain() throws IOException {
-    assertThat(consume(1, "| cat").err()).contains("--exec", "--accept-loss");
+    for (String end : List.of("", "--idle 1s", "--count 1")) {
+      assertThat(consume(1, end + " | cat").err()).contains("--exec", "read", "--accept-loss");
+    }
     // This reader takes one line, and dies with the rest in the pipe.
-    for (String end : List.of("--idle 60s", "--count 2000", "--accept-loss")) {
-      assertThat(consume(1, end + " | { read -r; sleep 0.5; }").err()).contains("reader has gone");
+    for (String end : List.of("--idle 60s", "--count 2000", "")) {
+      assertThat(consume(1, end + " --accept-loss | { read -r; sleep 0.5; }").err())
+          .contains("reader has gone");
       assertThat(lag().group().lagMessages()).isGreaterThanOrEqualTo(MESSAGES - 1);
     }
     int first = MESSAGES - (int) lag().group().lagMessages();
-    assertThat(consume(0, "--count 300 | head -300").out().lines().map(Integer::valueOf))
+    assertThat(
+            consume(0, "--count 300 --accept-loss | head -300").out().lines().map(Integer::valueOf))
         .isEqualTo(IntStream.range(first, first + 300).boxed().toList());
     awaitLag(MESSAGES - first - 300);
     // This one reads all, and dies with it in its own buffer.
-    assertThat(consume(1, "--idle 60s | grep -qx 1999").err()).contains("group seek");
+    assertThat(consume(1, "--idle 60s --accept-loss | grep -qx 1999").err()).contains("group seek");
   }
 
   @Test
@@ -123,7 +182,7 @@ class ConsumeIT {
     }
 
     // The parked messages are older than the only line that this reader is given.
-    String advice = consume(1, "--idle 60s | head -1").err();
+    String advice = consume(1, "--idle 60s --accept-loss | head -1").err();
     String start = advice.replaceFirst("(?s).*?--to (\\S+).*", "$1");
     String seek = "./braid group seek pay fraud --timeout 90s --seeds %s --to %s";
     assertThat(release.shell(seek.formatted(cluster.seeds(), start)).status()).isZero();

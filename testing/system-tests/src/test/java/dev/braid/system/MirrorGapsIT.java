@@ -80,7 +80,8 @@ class MirrorGapsIT {
 
   @Test
   void aSwitchWaitsForAGroupThatIsOwedWhatTheStandbyHasDropped() throws IOException {
-    east.admin.ensureGroup("pay", CopyKind.ARCHIVE.groupOf(1), GroupSettings.DEFAULT);
+    east.admin.ensureGroup(
+        "pay", CopyKind.MIRROR.groupOf(1), GroupSettings.DEFAULT.withStrict(false));
     send();
     Process copier = startCopier();
     try {

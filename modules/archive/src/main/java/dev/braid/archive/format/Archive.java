@@ -60,6 +60,27 @@ public final class Archive {
     return Identity.PACKED.unpack(stored, describe(IDENTITY));
   }
 
+  public Optional<Identity> findIdentity() {
+    return find(IDENTITY).map(it -> Identity.PACKED.unpack(it, describe(IDENTITY)));
+  }
+
+  public boolean hasManifest(long number) {
+    return store.read(topic + "/" + manifestName(number), 0, 1).isPresent();
+  }
+
+  /** Not if the store has gone back, or become another, since it had this manifest. */
+  public boolean stillHas(Manifest manifest) {
+    String name = manifestName(manifest.number());
+    return find(name)
+        .filter(it -> Manifest.PACKED.unpack(it, describe(name)).equals(manifest))
+        .isPresent();
+  }
+
+  /** Makes a manifest that another process has added survive a power cut. */
+  public void sync(Manifest manifest) {
+    store.sync(topic + "/" + manifestName(manifest.number()));
+  }
+
   public Optional<Manifest> findNewest() {
     return newestNumber().map(this::manifest);
   }

@@ -7,7 +7,7 @@ import java.util.List;
  * One step of an archive. Manifests are numbered from 0 with no gap. The objects of those up to any
  * one, in order, have a prefix of each sub-key, and each message once.
  *
- * @param timeMillis when it was written, by the keeper's clock; and never before the last was
+ * @param timeMillis when the cluster saved its last receipt, which is just before it was written
  * @param objects those that are new since the last
  * @param archived how far all the objects so far reach
  */

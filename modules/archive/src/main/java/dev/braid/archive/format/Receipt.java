@@ -4,8 +4,8 @@ import java.util.List;
 
 /**
  * A copier's word that an object is saved. Receipts share one sub-key, and a copier reports
- * progress only once its receipt is acknowledged. So every prefix of them has a prefix of each of
- * the topic's sub-keys.
+ * progress only once a manifest has the object. So every prefix of them has a prefix of each of the
+ * topic's sub-keys.
  *
  * @param groups the IDs of the groups under which its messages were read
  */

@@ -67,10 +67,18 @@ record SiteTopic(Admin admin, ClusterView view, TopicInfo topic) {
         .findAny();
   }
 
+  /** The copiers' groups of the archives that have not ended. */
+  List<GroupInfo> archives() {
+    return view.groups().stream()
+        .filter(it -> it.topic() == topic.id() && !it.isOvertaken())
+        .filter(it -> CopyKind.of(it, view).equals(Optional.of(CopyKind.ARCHIVE)))
+        .toList();
+  }
+
   /** All but those of archives and mirrors, which belong to one site. */
   List<GroupInfo> groups() {
     return view.groups().stream()
-        .filter(it -> it.topic() == topic.id() && CopyKind.of(it.name()).isEmpty())
+        .filter(it -> it.topic() == topic.id() && CopyKind.of(it, view).isEmpty())
         .toList();
   }
 }

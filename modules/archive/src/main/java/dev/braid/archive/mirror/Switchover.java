@@ -126,6 +126,8 @@ public final class Switchover {
                             + it.name()
                             + " is owed messages that may have expired at the standby: let it catch"
                             + " up, or seek it"));
+    List<Span> messages = messagesNow();
+    await(() -> unarchivedOf(messages));
     await(
         () -> {
           long start = System.nanoTime();
@@ -168,8 +170,28 @@ public final class Switchover {
     return log;
   }
 
-  /** Until the standby, and each group with workers, has all that the source has now. */
-  private void catchUp() {
+  /**
+   * The standby keeps nothing for an archive. What comes later is archived from behind the fence.
+   */
+  private Optional<String> unarchivedOf(List<Span> messages) {
+    source = source.refreshed();
+    return behindOn(messages, source.archives()).stream()
+        .findFirst()
+        .map(
+            it ->
+                it.name()
+                    + " is behind: see that 'braid archive run' is running, or end that archive");
+  }
+
+  private List<GroupInfo> behindOn(List<Span> messages, List<GroupInfo> groups) {
+    Survey survey = Survey.of(source);
+    List<Span> retained = messages.stream().filter(it -> !survey.isRetired(it.lane())).toList();
+    return groups.stream()
+        .filter(it -> !survey.progressOf(it.id()).ahead(retained).isEmpty())
+        .toList();
+  }
+
+  private List<Span> messagesNow() {
     AtomicReference<Survey> now = new AtomicReference<>();
     await(
         () -> {
@@ -179,7 +201,12 @@ public final class Switchover {
               .findFirst()
               .map(it -> "log " + it + " of the source does not answer");
         });
-    List<Span> messages = now.get().messages();
+    return now.get().messages();
+  }
+
+  /** Until the standby, and each group with workers, has all that the source has now. */
+  private void catchUp() {
+    List<Span> messages = messagesNow();
     await(
         () -> {
           standby = standby.unchanged();
@@ -208,12 +235,7 @@ public final class Switchover {
 
   private Optional<GroupInfo> groupAtWorkOn(List<Span> messages) {
     source = source.refreshed();
-    Survey survey = Survey.of(source);
-    List<Span> retained = messages.stream().filter(it -> !survey.isRetired(it.lane())).toList();
-    List<GroupInfo> behind =
-        source.groups().stream()
-            .filter(it -> !survey.progressOf(it.id()).ahead(retained).isEmpty())
-            .toList();
+    List<GroupInfo> behind = behindOn(messages, source.groups());
     if (behind.isEmpty()) {
       return Optional.empty();
     }

@@ -24,7 +24,7 @@ import software.amazon.awssdk.utils.Md5Utils;
 final class S3Store implements Store {
   static final String SCHEME = "s3://";
   private static final Duration ATTEMPT = Duration.ofSeconds(20);
-  private static final Duration CALL = Duration.ofSeconds(45);
+  private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int PAST_THE_END = 416;
 
@@ -49,7 +49,11 @@ final class S3Store implements Store {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))
-            .overrideConfiguration(it -> it.apiCallAttemptTimeout(ATTEMPT).apiCallTimeout(CALL));
+            .overrideConfiguration(
+                it ->
+                    it.apiCallAttemptTimeout(ATTEMPT)
+                        .apiCallTimeout(TIMEOUT)
+                        .retryStrategy(retries -> retries.retryOnException(S3Store::isConflict)));
     endpoint.ifPresent(it -> builder.endpointOverride(it).forcePathStyle(true));
     s3 = call("open", "", builder::build);
   }
@@ -112,6 +116,11 @@ final class S3Store implements Store {
   @Override
   public void delete(String name) {
     call("delete", name, () -> s3.deleteObject(it -> it.bucket(bucket).key(prefix + name)));
+  }
+
+  /** S3 asks for a conditional put to be repeated if it overlapped another. */
+  private static boolean isConflict(Throwable failure) {
+    return failure instanceof S3Exception it && it.statusCode() == CONFLICT;
   }
 
   private static <T> T ifStatus(S3Exception e, int status, T answer) {

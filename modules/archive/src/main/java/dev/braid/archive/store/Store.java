@@ -2,6 +2,7 @@ package dev.braid.archive.store;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,6 +11,9 @@ import java.util.Optional;
  * safe from any thread, and throws {@link StoreException} if the store fails.
  */
 public interface Store extends AutoCloseable {
+  /** A call that has taken this long fails. */
+  Duration TIMEOUT = Duration.ofSeconds(45);
+
   /**
    * Opens {@code s3://BUCKET/PREFIX}, or a folder.
    *
@@ -22,11 +26,14 @@ public interface Store extends AutoCloseable {
       throw new IllegalArgumentException(
           "'" + location + "' is neither a folder nor s3://BUCKET/PREFIX");
     }
-    return new FolderStore(Path.of(location));
+    return new FolderStore(Path.of(location), TIMEOUT);
   }
 
   /** Saves an object durably, unless the name is taken. Of two that race, one gets false. */
   boolean create(String name, byte[] bytes);
+
+  /** Makes durable an object that can be read, though its writer may not have finished. */
+  default void sync(String name) {}
 
   /** Fewer bytes than were asked for, if the object ends first. Empty if there is none. */
   Optional<byte[]> read(String name, long from, int length);

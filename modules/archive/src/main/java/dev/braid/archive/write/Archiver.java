@@ -1,12 +1,14 @@
 package dev.braid.archive.write;
 
 import dev.braid.archive.format.Archive;
+import dev.braid.archive.format.Identity;
 import dev.braid.archive.store.StoreException;
 import dev.braid.client.Braid;
 import dev.braid.client.BraidException;
 import dev.braid.client.SendException;
 import dev.braid.protocol.wire.Problem;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,13 +24,18 @@ public final class Archiver {
   /** Runs until it is told to stop. It throws if it cannot start, or if no retry could help. */
   public static void run(Braid braid, Archive archive, CompletableFuture<Void> stop) {
     RollbackWatch rollbacks = new RollbackWatch();
+    AtomicReference<Identity> identity = new AtomicReference<>();
     Retries.run(
         "archiving " + archive.topic(),
         stop,
         Archiver::mayPass,
         started -> {
-          try (Attempt attempt =
-              new Attempt(braid, archive, Opening.open(braid.admin(), archive), rollbacks)) {
+          Opening.Opened opened =
+              identity.get() == null
+                  ? Opening.open(braid.admin(), archive)
+                  : Opening.reopen(braid.admin(), archive, identity.get());
+          identity.set(opened.newest().start().identity());
+          try (Attempt attempt = new Attempt(braid, archive, opened, rollbacks)) {
             started.run();
             LOG.info("archiving {} to {}", archive.topic(), archive);
             attempt.runUntil(stop);

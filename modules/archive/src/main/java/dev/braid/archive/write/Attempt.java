@@ -9,6 +9,7 @@ import dev.braid.archive.format.Receipt;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.client.Copier;
+import dev.braid.client.PageSink;
 import dev.braid.client.Producer;
 import dev.braid.history.ArchiveNames;
 import dev.braid.protocol.model.Message;
@@ -33,10 +34,13 @@ final class Attempt implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
   private static final String NAME = "braid archive, process " + ProcessHandle.current().pid();
 
-  /** A slice whose progress stands for 500 ms delays merges, so this leaves most for the upload. */
-  private static final Copier.Options COPIER = new Copier.Options(NAME, Duration.ofMillis(200), 4);
+  /**
+   * A slice whose progress stands for 500 ms delays merges, so this leaves most for the manifest.
+   */
+  private static final Copier.Options COPIER = new Copier.Options(NAME, Duration.ofMillis(200), 6);
 
-  private static final Copier.Options KEEPER = new Copier.Options(NAME, Duration.ofMillis(350), 1);
+  private static final Copier.Options KEEPER = new Copier.Options(NAME, Duration.ZERO, 1);
+  private static final Duration MANIFEST_SPACING = Duration.ofMillis(335);
   private static final Duration TICK = Duration.ofSeconds(1);
 
   /** An observation opens a connection to every node. There is one for each tick. */
@@ -49,31 +53,34 @@ final class Attempt implements AutoCloseable {
   private final Identity identity;
   private final Producer receipts;
   private final Indexer indexer;
+  private final ManifestWatch manifests;
   private final RollbackWatch rollbacks;
   private final List<Copier> copiers;
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
   private CompletableFuture<?> indexing = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> observing = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> watching = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> following = CompletableFuture.completedFuture(null);
   private long observeAt = System.nanoTime();
   private volatile Optional<Observation> observed = Optional.empty();
 
-  Attempt(Braid braid, Archive archive, Identity identity, RollbackWatch rollbacks) {
+  Attempt(Braid braid, Archive archive, Opening.Opened opened, RollbackWatch rollbacks) {
+    this.identity = opened.newest().start().identity();
     ArchiveNames names = ArchiveNames.of(archive.topic(), identity.id());
     this.archive = archive;
-    this.identity = identity;
+    this.manifests = new ManifestWatch(archive, opened.newest());
     this.rollbacks = rollbacks;
     this.admin = braid.admin();
     this.indexer = new Indexer(archive, Index.MOST_MANIFESTS);
     this.receipts = braid.producer(names.receipts());
     this.copiers =
         List.of(
-            braid.copier(names.topic(), names.group(), COPIER, this::upload),
+            braid.copier(opened.topic(), names.group(), COPIER, new Uploader()),
             braid.copier(
                 names.receipts(),
                 names.group(),
                 KEEPER,
-                new Keeper(archive, this::observe, this::index)));
+                spaced(new Keeper(archive, this::observe, this::index))));
   }
 
   /** Returns once it has been told to stop, and throws whatever fails first. */
@@ -85,6 +92,7 @@ final class Attempt implements AutoCloseable {
     while (!ended.isDone()) {
       send(new byte[0]); // The keeper saves the groups' progress even when nothing is copied.
       watch();
+      follow();
       if (!ended.isDone()) {
         LockSupport.parkNanos(TICK.toNanos());
       }
@@ -93,16 +101,44 @@ final class Attempt implements AutoCloseable {
     copiers.forEach(Copier::close);
   }
 
-  private Runnable upload(List<SlicePages> batch) {
-    List<Integer> groups = batch.stream().map(SlicePages::group).distinct().toList();
-    DataObject object = DataObject.write(archive, batch);
-    return () -> {
-      if (rollbacks.findsBefore(batch, admin)) {
-        send(Receipt.PACKED.pack(Receipt.ROLLED_BACK));
-        throw Repeats.rolledBack(archive);
-      }
-      send(Receipt.PACKED.pack(new Receipt(groups, object)));
-    };
+  private final class Uploader implements PageSink {
+    @Override
+    public Runnable prepare(List<SlicePages> batch) {
+      List<Integer> groups = batch.stream().map(SlicePages::group).distinct().toList();
+      DataObject object = DataObject.write(archive, batch);
+      return () -> {
+        if (rollbacks.findsBefore(batch, admin)) {
+          send(Receipt.PACKED.pack(Receipt.ROLLED_BACK));
+          throw Repeats.rolledBack(archive);
+        }
+        manifests.expect(object);
+        send(Receipt.PACKED.pack(new Receipt(groups, object)));
+      };
+    }
+
+    @Override
+    public void awaitSafe(List<SlicePages> batch) {
+      manifests.awaitNext();
+    }
+  }
+
+  /** Copiers wait for a manifest, so the keeper pauses after each, and not before. */
+  private static PageSink spaced(Keeper keeper) {
+    return batch ->
+        () -> {
+          long nextAt = System.nanoTime() + MANIFEST_SPACING.toNanos();
+          keeper.prepare(batch).run();
+          while (nextAt - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(nextAt - System.nanoTime());
+          }
+        };
+  }
+
+  private void follow() {
+    if (following.isDone()) {
+      following.join();
+      following = CompletableFuture.runAsync(manifests::catchUp, background);
+    }
   }
 
   private void watch() {

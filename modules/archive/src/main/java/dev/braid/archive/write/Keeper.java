@@ -58,16 +58,30 @@ final class Keeper implements PageSink {
             .gather(Gatherers.mapConcurrent(CONCURRENT_READS, this::verified))
             .toList();
     Optional<Observation> observation = observations.get();
-    Manifest next = next(objects, observation);
-    while (isNews(next) && !archive.add(next)) {
+    long millis = timeOf(part);
+    Manifest next = next(objects, observation, millis);
+    while (isNews(next) && !add(next)) {
       last = archive.newest();
-      next = next(objects, observation);
+      requireGroup(part.group(), last.start().keeperGroup());
+      next = next(objects, observation, millis);
     }
     if (isNews(next)) {
       last = next;
       written.accept(next);
     }
     lastReceipts = part;
+  }
+
+  private boolean add(Manifest next) {
+    ManifestWatch.requireStillIn(archive, last);
+    return archive.add(next);
+  }
+
+  /** The cluster's stamp on the last receipt, so that a keeper's own clock dates nothing. */
+  private long timeOf(SlicePages part) {
+    List<Long> times = new ArrayList<>(List.of(last.timeMillis()));
+    part.forEach(item -> times.add(item.decode(1).timeMillis()));
+    return times.getLast();
   }
 
   /** An empty message only asks for the groups' progress to be saved. */
@@ -105,7 +119,7 @@ final class Keeper implements PageSink {
     return !next.objects().isEmpty() || !next.topic().equals(last.topic());
   }
 
-  private Manifest next(List<DataObject> objects, Optional<Observation> observation) {
+  private Manifest next(List<DataObject> objects, Optional<Observation> observation, long millis) {
     Offsets archived = Offsets.of(last.archived());
     List<DataObject> listed = new ArrayList<>();
     List<DataObject> repeated = new ArrayList<>();
@@ -124,8 +138,7 @@ final class Keeper implements PageSink {
     long number = last.number() + 1;
     TopicState topic =
         observation.map(it -> it.update(last.topic(), archived, number)).orElse(last.topic());
-    long now = Math.max(last.timeMillis(), System.currentTimeMillis());
-    return new Manifest(last.start(), number, now, listed, archived.rows(), topic);
+    return new Manifest(last.start(), number, millis, listed, archived.rows(), topic);
   }
 
   /** False for the middle of a lane that is long retired, and so was archived whole. */

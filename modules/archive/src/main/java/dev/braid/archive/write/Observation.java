@@ -90,7 +90,7 @@ final class Observation {
     expired.retain(kept);
     List<TopicState.Group> groups =
         view.groups().stream()
-            .filter(it -> it.topic() == topic.id() && CopyKind.of(it.name()).isEmpty())
+            .filter(it -> it.topic() == topic.id() && CopyKind.of(it, view).isEmpty())
             .map(
                 it ->
                     update(

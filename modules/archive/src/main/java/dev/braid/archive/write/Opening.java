@@ -5,6 +5,7 @@ import dev.braid.archive.format.ArchiveException;
 import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.TopicState;
+import dev.braid.archive.store.StoreException;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.ArchiveNames;
@@ -20,6 +21,7 @@ import dev.braid.protocol.wire.Problem;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Begins an archive, or checks that it can go on. Any number of processes may do so at once. */
 final class Opening {
@@ -29,12 +31,22 @@ final class Opening {
 
   private Opening() {}
 
-  static Identity open(Admin admin, Archive archive) {
+  /** The topic is under the name that it has now, which a switch changes. */
+  record Opened(String topic, Manifest newest) {}
+
+  /** A process that has written one archive goes on with no other, and begins none. */
+  static Opened reopen(Admin admin, Archive archive, Identity identity) {
+    Identity found =
+        archive.findIdentity().orElseThrow(() -> new StoreException(archive + " has gone", null));
+    if (!found.equals(identity)) {
+      throw new ArchiveException(archive + " has been replaced by another archive");
+    }
+    return open(admin, archive);
+  }
+
+  static Opened open(Admin admin, Archive archive) {
     ClusterView view = admin.cluster();
-    TopicInfo topic =
-        view.topic(archive.topic())
-            .orElseThrow(
-                () -> new IllegalArgumentException("there is no topic '" + archive.topic() + "'"));
+    TopicInfo topic = topicOf(archive, admin, view);
     admin.inspect(view); // It throws without the right to see the groups' progress.
     Identity identity =
         archive.identify(new Identity(new SecureRandom().nextInt(), view.clusterId(), topic.id()));
@@ -44,16 +56,55 @@ final class Opening {
               + " is of another cluster, or of an earlier topic of this name."
               + " Keep it for reading, and archive this topic in another place");
     }
-    ArchiveNames names = ArchiveNames.of(topic.name(), identity.id());
+    ArchiveNames names = ArchiveNames.of(archive.topic(), identity.id());
     if (archive.findNewest().isEmpty()) {
       createGroups(admin, names);
       archive.add(firstManifest(admin, identity, names));
     }
-    Manifest.Start start = archive.newest().start();
+    Manifest newest = archive.newest();
+    if (newest.number() > archive.expired().manifests()) {
+      archive.manifest(newest.number() - 1, newest); // The store may have gone back under a keeper.
+    }
+    Manifest.Start start = newest.start();
     if (!start.equals(startOf(admin.cluster(), identity, names, start.droppedMillis()))) {
       throw groupChanged(archive);
     }
-    return identity;
+    return new Opened(topic.name(), newest);
+  }
+
+  /**
+   * By its ID. But once a later topic has the name, and the archive has all of its own, going on
+   * would only seem to archive the later one.
+   */
+  private static TopicInfo topicOf(Archive archive, Admin admin, ClusterView view) {
+    Optional<TopicInfo> named = view.topic(archive.topic());
+    return archive
+        .findNewest()
+        .map(Manifest::start)
+        .filter(start -> start.identity().clusterId() == view.clusterId())
+        .flatMap(
+            start ->
+                view.topics().stream()
+                    .filter(it -> it.id() == start.identity().topic())
+                    .filter(
+                        it ->
+                            named.stream().allMatch(it::equals)
+                                || isBehind(start.copiersGroup(), admin, view))
+                    .findAny())
+        .or(() -> named)
+        .orElseThrow(
+            () -> new IllegalArgumentException("there is no topic '" + archive.topic() + "'"));
+  }
+
+  private static boolean isBehind(int group, Admin admin, ClusterView view) {
+    return admin.inspect(view).stream()
+        .flatMap(it -> it.lanes().stream())
+        .anyMatch(
+            lane ->
+                lane.cursors().stream()
+                    .filter(it -> it.group() == group)
+                    .flatMap(it -> it.slices().stream())
+                    .anyMatch(it -> it.offset() < lane.endOffset()));
   }
 
   static ArchiveException groupChanged(Archive archive) {
@@ -97,7 +148,7 @@ final class Opening {
     return new Manifest(
         startOf(view, identity, names, lanes.droppedMillis()),
         0,
-        System.currentTimeMillis(),
+        view.topic(names.receipts()).orElse(topic).createdMillis(),
         List.of(),
         starts.rows(),
         Observation.take(admin, view, topic).update(empty, starts, 0));
@@ -107,14 +158,14 @@ final class Opening {
       ClusterView view, Identity identity, ArchiveNames names, long droppedMillis) {
     return new Manifest.Start(
         identity,
-        groupId(view, names.topic(), names),
-        groupId(view, names.receipts(), names),
+        groupId(view.only(it -> it.id() == identity.topic()), names),
+        groupId(view.only(it -> it.name().equals(names.receipts())), names),
         droppedMillis);
   }
 
   /** 0 if there is none. */
-  private static int groupId(ClusterView view, String topic, ArchiveNames names) {
-    return view.only(it -> it.name().equals(topic)).groups().stream()
+  private static int groupId(ClusterView ofTopic, ArchiveNames names) {
+    return ofTopic.groups().stream()
         .filter(it -> it.name().equals(names.group()))
         .mapToInt(GroupInfo::id)
         .findAny()

@@ -1,10 +1,13 @@
 package dev.braid.cli.command;
 
+import dev.braid.protocol.model.SubKey;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,24 +18,31 @@ final class AnswerWindow {
   /** The window grows by one with each answer that takes less than this, and otherwise shrinks. */
   private static final long QUICK_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record Sent(long at, CompletableFuture<Void> answer) {}
+  private record Sent(long at, SubKey subKey, CompletableFuture<Void> answer) {}
 
   private final SequencedMap<String, Sent> unanswered = new LinkedHashMap<>();
+  private final Set<SubKey> subKeys = new HashSet<>();
   private int size = 1;
   private long oldestSince;
   private boolean closed;
 
   /**
    * Returns the answer to wait for. That is another if the message is here already, as it may be
-   * after a lost lease.
+   * after a lost lease. A new grant knows nothing of the old one's calls, so this first waits for
+   * any other message of the sub-key.
    */
-  synchronized CompletableFuture<Void> add(String id, CompletableFuture<Void> answer) {
+  synchronized CompletableFuture<Void> add(String id, SubKey subKey, CompletableFuture<Void> answer)
+      throws InterruptedException {
+    while (subKeys.contains(subKey) && !unanswered.containsKey(id)) {
+      wait();
+    }
     if (closed) {
       throw new IllegalStateException("the program has failed");
     }
     long now = System.nanoTime();
     oldestSince = unanswered.isEmpty() ? now : oldestSince;
-    Sent earlier = unanswered.putIfAbsent(id, new Sent(now, answer));
+    Sent earlier = unanswered.putIfAbsent(id, new Sent(now, subKey, answer));
+    subKeys.add(subKey);
     return earlier == null ? answer : earlier.answer;
   }
 
@@ -50,6 +60,7 @@ final class AnswerWindow {
     long now = System.nanoTime();
     oldestSince = id.equals(oldest()) ? now : oldestSince;
     Sent sent = unanswered.remove(id);
+    subKeys.remove(sent.subKey);
     size = Math.clamp(now - sent.at < QUICK_NANOS ? size + 1 : size - 1, 1, Sink.MOST_UNCOMMITTED);
     notifyAll();
     return sent.answer;
@@ -71,6 +82,7 @@ final class AnswerWindow {
     List<CompletableFuture<Void>> answers = unanswered.values().stream().map(Sent::answer).toList();
     closed = true;
     unanswered.clear();
+    subKeys.clear();
     notifyAll();
     return answers;
   }

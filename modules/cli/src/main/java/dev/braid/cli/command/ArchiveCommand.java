@@ -128,8 +128,15 @@ final class ArchiveCommand {
           String before,
       @Mixin StoreOptions store,
       @Mixin Output output) {
-    long millis = Units.parseTime(before, System.currentTimeMillis());
-    long manifests = store.use(topic, archive -> ArchiveExpiry.run(archive, millis));
+    long manifests =
+        store.use(
+            topic,
+            archive -> {
+              // Manifests are dated by the cluster, so no one clock that is ahead makes messages
+              // old.
+              long now = Math.min(System.currentTimeMillis(), archive.newest().timeMillis());
+              return ArchiveExpiry.run(archive, Units.parseTime(before, now));
+            });
     output.done("Deleted " + Units.count(manifests, "manifest") + ", and their messages.");
   }
 }

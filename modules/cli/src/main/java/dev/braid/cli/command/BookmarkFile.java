@@ -7,9 +7,11 @@ import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,16 +38,19 @@ record BookmarkFile(Path file, List<String> options) {
     return Optional.of(new Bookmark(saved.bookmark));
   }
 
-  void write(Bookmark bookmark) {
+  void write(Bookmark.Image bookmark) {
     ByteWriter out = new ByteWriter().int32(0);
-    CODEC.write(out, new Saved(options, bookmark.image()));
+    CODEC.write(out, new Saved(options, bookmark));
     try {
       if (Files.exists(file) && !Files.isRegularFile(file)) {
         throw new IllegalArgumentException(file + " is not a plain file");
       }
       Path next = Files.createTempFile(file.toAbsolutePath().getParent(), ".bookmark", "");
-      Files.write(next, Checksum.stamp(out.finish()));
+      Files.write(next, Checksum.stamp(out.finish()), StandardOpenOption.SYNC);
       Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel folder = FileChannel.open(next.getParent())) {
+        folder.force(true);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -22,8 +22,8 @@ import picocli.CommandLine.Spec;
     name = "consume",
     description = {
       "Joins a group as a worker, and writes each message's value to standard output.",
-      "With --json it writes the whole message. A message is committed once it is written, and has"
-          + " left any pipe.",
+      "With --json it writes the whole message. A message is committed once it is written, and"
+          + " synced if that is to a file. A pipe needs --accept-loss.",
       "",
       "With --exec, one program reads the messages as lines of JSON. For each it writes and flushes"
           + " a line, in any order:",
@@ -81,7 +81,7 @@ final class ConsumeCommand implements Callable<Integer> {
   // buffered if it dies. Turn it on to watch a topic. See journal/command-line-defaults.md.
   @Option(
       names = "--accept-loss",
-      description = "Feeds a pipe without end, though its reader may die with lines unhandled.")
+      description = "Feeds a pipe, though its reader may die with lines unhandled.")
   boolean acceptLoss;
 
   @Mixin ClusterOptions cluster;
@@ -110,14 +110,14 @@ final class ConsumeCommand implements Callable<Integer> {
   }
 
   private Sink output() throws IOException {
-    Optional<OutputPipe> pipe = OutputPipe.find();
-    if (pipe.isPresent() && count == SinkFeeder.UNCOUNTED && idle == null && !acceptLoss) {
+    StandardOutput out = new StandardOutput();
+    if (out.isPipe() && !acceptLoss) {
       throw new IllegalArgumentException(
           "standard output is a pipe, whose reader would lose the lines that it has buffered if it"
-              + " died. Run the reader with --exec, which commits only what it answers for, or give"
-              + " --accept-loss. A read that --count or --idle ends needs neither");
+              + " died. Run the reader with --exec, which commits only what it answers for; write"
+              + " to a file; look with 'braid read', which commits nothing; or give --accept-loss");
     }
-    return new OutputSink(pipe, cluster.json);
+    return new OutputSink(out, cluster.json);
   }
 
   /** The options that describe a new group do nothing to one that exists. */

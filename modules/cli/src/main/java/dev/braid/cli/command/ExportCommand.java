@@ -47,9 +47,10 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    MessageLines out = new MessageLines(true);
+    StandardOutput output = new StandardOutput();
+    MessageLines out = new MessageLines(output, true);
     FolderExport.Report report = FolderExport.run(folders, topic, salvage, out::write);
-    out.flush();
+    output.handOver();
     report.notes().forEach(it -> System.err.println("note: " + it));
     report.unproven().forEach(it -> System.err.println("unproven: " + it));
     report.missing().forEach(it -> System.err.println("missing: " + it));

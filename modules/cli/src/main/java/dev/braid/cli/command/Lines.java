@@ -47,6 +47,12 @@ final class Lines {
     return line.size() == 0 ? null : line.toByteArray();
   }
 
+  /** As {@link #next}, but a last line that has no newline was cut short, and does not count. */
+  byte[] nextWhole() throws IOException {
+    byte[] line = next();
+    return end < 0 ? null : line;
+  }
+
   private boolean refill() throws IOException {
     at = 0;
     end = end < 0 ? end : in.read(buffer);

@@ -5,11 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.view.Printable;
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -19,24 +15,21 @@ import java.util.StringJoiner;
 
 /** Whole messages on standard output, one a line. */
 final class MessageLines {
-  private static final int BUFFER_BYTES = 64 << 10;
   private static final DateTimeFormatter TIME =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
-  /** Not a PrintStream, which would hide a failure. */
-  private final OutputStream out =
-      new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
-
+  private final StandardOutput out;
   private final boolean json;
   private long count;
 
-  MessageLines(boolean json) {
+  MessageLines(StandardOutput out, boolean json) {
+    this.out = out;
     this.json = json;
   }
 
   void write(Delivery delivery) {
     try {
-      out.write(Lines.ended(json ? JsonMessages.write(delivery) : text(delivery).getBytes(UTF_8)));
+      out.writeLine(json ? JsonMessages.write(delivery) : text(delivery).getBytes(UTF_8));
       count++;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -58,14 +51,6 @@ final class MessageLines {
 
   private static String printable(String text) {
     return Printable.of(text.getBytes(UTF_8));
-  }
-
-  void flush() {
-    try {
-      out.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   long count() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.PoisonMessageException;
+import dev.braid.protocol.model.SubKey;
 import dev.braid.view.Units;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -47,7 +48,8 @@ final class ProgramSink implements Sink {
   public CompletableFuture<Void> take(List<Delivery> messages) throws InterruptedException {
     Delivery delivery = messages.getFirst();
     CompletableFuture<Void> fresh = new CompletableFuture<>();
-    CompletableFuture<Void> answer = window.add(delivery.id().toString(), fresh);
+    CompletableFuture<Void> answer =
+        window.add(delivery.id().toString(), SubKey.of(delivery.message()), fresh);
     if (answer.equals(fresh)) {
       send(delivery);
     }
@@ -69,7 +71,7 @@ final class ProgramSink implements Sink {
   private void readAnswers() {
     try {
       Lines answers = new Lines(program.getInputStream());
-      for (byte[] line; (line = answers.next()) != null; ) {
+      for (byte[] line; (line = answers.nextWhole()) != null; ) {
         onAnswer(new String(line, UTF_8).strip());
       }
       if (!closing) {
@@ -118,6 +120,12 @@ final class ProgramSink implements Sink {
                             + " have a longer --handler-timeout")
                         .formatted(id, Units.duration(timeout.toMillis()))));
     return Optional.ofNullable(failure.get());
+  }
+
+  @Override
+  public void abort() {
+    fail("was stopped");
+    kill(); // Another thread may have failed it, and not yet come to that.
   }
 
   /** Kills it first, or it could handle what is in its input while another worker does too. */

@@ -15,6 +15,7 @@ import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.port.Clock;
 import dev.braid.view.Units;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -89,6 +90,11 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   private long beganMillis;
   private Optional<BookmarkFile> file;
   private Bookmark bookmark;
+
+  /** The bookmark as it was before this run's first line. */
+  private Bookmark.Image start;
+
+  private StandardOutput out;
   private MessageLines lines;
   private CompletableFuture<Void> stop;
   private long progressAt = System.nanoTime() + PROGRESS_NANOS;
@@ -108,7 +114,9 @@ final class ReadCommand implements Callable<Integer>, Receiver {
         new Bookmark(new Query(key, subKey, Units.parseTime(from, now), Units.parseTime(to, now)));
     file = bookmarkPath.map(path -> new BookmarkFile(path, options()));
     bookmark = file.isPresent() ? file.get().read().orElse(fresh) : fresh;
-    lines = new MessageLines(cluster.json);
+    start = bookmark.image();
+    out = new StandardOutput();
+    lines = new MessageLines(out, cluster.json);
     save();
     try (StopSignal signal = new StopSignal()) {
       stop = signal.received();
@@ -173,14 +181,32 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     return words;
   }
 
-  /** The output comes first, so a crash may repeat lines, and skips none. */
+  /**
+   * The output comes first, so a crash may repeat lines, and skips none. A reader that leaves early
+   * may have had any of this run's lines in a buffer, so the bookmark then goes back.
+   */
   private void save() {
-    lines.flush();
-    file.ifPresent(it -> it.write(bookmark));
+    try {
+      if (file.isEmpty()) {
+        out.flush();
+        return;
+      }
+      out.handOver();
+      if (out.hasLostReader() && lines.count() < count) {
+        throw new IOException("the reader of standard output has gone");
+      }
+    } catch (IOException e) {
+      file.filter(_ -> out.isPipe()).ifPresent(it -> it.write(start));
+      throw new UncheckedIOException(e);
+    }
+    file.get().write(bookmark.image());
   }
 
   @Override
   public void onMessage(Delivery delivery) {
+    if (lines.count() == 0 && !hasGap) {
+      start = bookmark.image();
+    }
     lines.write(delivery);
   }
 
@@ -223,7 +249,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
             finished,
             hasGap,
             time(Math.min(since, until)),
-            time(until),
+            until > beganMillis ? null : time(until),
             expired,
             archiveWritten);
     String text = "Read " + Units.count(lines.count(), "message");
@@ -233,7 +259,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
               + (file.isPresent()
                   ? "The same command goes on."
                   : "With --bookmark, it can be continued.");
-    } else if (since >= until) {
+    } else if (since >= until || since > beganMillis) {
       text += ". It covered no span of time in full.";
     } else {
       text +=
@@ -253,6 +279,6 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   }
 
   private String time(long millis) {
-    return millis == 0 || millis > beganMillis ? null : Instant.ofEpochMilli(millis).toString();
+    return millis == 0 ? null : Instant.ofEpochMilli(millis).toString();
   }
 }

@@ -27,6 +27,9 @@ interface Sink extends AutoCloseable {
   /** Why it can take no more, if that is so. */
   Optional<String> failure();
 
+  /** Sees that nothing which it has taken is handled from now on, if it can. */
+  default void abort() {}
+
   /** Throws {@link IllegalStateException} if it fails only now. */
   @Override
   default void close() {}

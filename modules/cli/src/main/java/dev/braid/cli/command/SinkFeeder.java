@@ -9,9 +9,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 
 /** Runs a worker that feeds a {@link Sink}, until a count is reached, none comes, or it fails. */
@@ -32,6 +33,8 @@ final class SinkFeeder {
   private final AtomicLong remaining;
   private final Optional<Duration> idle;
   private final AtomicInteger calls = new AtomicInteger();
+  private final AtomicReference<Worker> current = new AtomicReference<>();
+  private volatile boolean stopping;
   private volatile boolean atReserve;
   private volatile long lastNanos;
 
@@ -77,7 +80,9 @@ final class SinkFeeder {
     try (Worker worker = workers.apply(patient, handler)) {
       self.complete(worker);
       worker.ready().join();
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> closeWithin(timeout, worker)));
+      if (current.getAndSet(worker) == null) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(timeout)));
+      }
       lastNanos = System.nanoTime();
       CompletableFuture<Void> stopped = worker.stopped();
       while (!stopped.isDone() && sink.failure().isEmpty() && !isIdle()) {
@@ -91,13 +96,26 @@ final class SinkFeeder {
     if (failure.isPresent() && remaining.get() > 0) { // A reader may leave once it has its count.
       throw new IllegalStateException(failure.get());
     }
-    return atReserve && remaining.get() > 0;
+    return atReserve && !stopping && remaining.get() > 0;
   }
 
-  private static void closeWithin(Duration limit, Worker worker) {
-    CompletableFuture.runAsync(worker::close)
-        .completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+  /** Waits for as long as calls keep ending. Java halts after this, so no program may be left. */
+  private void shutDown(Duration patience) {
+    stopping = true;
+    lastNanos = System.nanoTime();
+    CompletableFuture<Void> closed = CompletableFuture.runAsync(current.get()::close);
+    while (!closed.isDone() && System.nanoTime() - lastNanos < patience.toNanos()) {
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    if (!closed.isDone()) {
+      sink.abort();
+      return;
+    }
+    try {
+      sink.close();
+    } catch (IllegalStateException e) {
+      System.err.println("braid: " + e.getMessage());
+    }
   }
 
   private CompletableFuture<Void> call(List<Delivery> batch)
