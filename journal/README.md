@@ -38,7 +38,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [What limits `bulk`](bulk-limits.md)
 - [Cheaper syncs: filler ahead of small entries](cheaper-syncs.md)
 - [A restart that counts as a pause](resuming.md): built and modelled, and why it is not in the product
-- [An offset names its history](history-stamps.md): modelled and designed, but not built
+- [An offset names its history](history-stamps.md), so that nothing more is lost after a rollback
 - [Failover](failover.md): slow networks, false elections, and leaders that are known to have gone
 - [A producer's order](producer-ordering.md): why it never waits for a seal to settle
 - [A failed send pauses its sub-key](failed-sends.md), so that no retry can reorder it

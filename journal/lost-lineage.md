@@ -40,7 +40,6 @@ Their intact logs then stopped. Each refusal rested on an argument.
 
 [Producers of lost lanes](bugs/client-of-a-lost-history.md) were fixed later. Each of these has a page and a marked test.
 
-- [dead-letters-after-a-rollback](bugs/dead-letters-after-a-rollback.md): a log that has gone back gives dead letters' numbers again, and a replay does not always notice.
 - [two-clusters-after-a-rollback](bugs/two-clusters-after-a-rollback.md): retired nodes serve, unless [the controller's dial](retired-controller.md) comes first.
 - [copied-history-repeats](bugs/copied-history-repeats.md): some replays and retries are stored in both histories.
 - [refused-after-a-rollback](bugs/refused-after-a-rollback.md): one forgotten node that has no log's majority stops, and its copies must be exported.

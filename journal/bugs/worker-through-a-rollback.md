@@ -1,24 +1,28 @@
 # worker-through-a-rollback
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-Loss. B10, N20. (Lead 3.)
-- Trigger: the rollback, with a worker that is frozen until a waiting producer has refilled the lanes.
-- Effect: the group handles 800 of 1,000 new messages, with a lag of 0 and no error.
-- Runs: 2 of 2; 0 of 1 with no freeze. Control: the same with no rollback, 1,000.
-- Cause: the worker keeps its old offset for a grant that is assigned again (`Inbox.java:231`). The leader has just sent that far, so it believes the report (`SliceSender.java:283,409`).
-- Fix: for an inherited grant, judge the worker's first report by the lane's end at the takeover. The whole fix is to name the term in pages and reports.
+Two disks went back, and a worker was frozen until a waiting producer had refilled the lanes. The group handled 800 of 1,000 new messages, with a lag of 0 and no error, in two runs of two. That breaks B10 and N20.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+The worker kept its offset for a grant that was assigned again. The leader had just sent that far, so it believed the report. Grants' IDs were given again too.
 
 ## Fix
 
-None has been tried yet.
+- Pages and reports carry [history stamps](../history-stamps.md). A worker drops a page of another history, and its leader takes the slice back.
+- Grants skip ahead at random with each leader.
+- A new leader sends a slice nothing until its worker has reported. That needs no format, and covers old clients unless a second leader takes over before they are heard.
+- A node that has just restarted delivers nothing for a lease. The new test showed a lease of the lost history that still ran when its slice was given to another worker.
+
+## Cost
+
+Stamps need format 5 and a new client. Delivery waits one more round trip at a failover, and until a restarted leader's process is 2.2 s old.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/suspects/worker-through-a-rollback).
+`RolledBackClientsTest`; on real processes, [its script](../../testing/repro/suspects/worker-through-a-rollback).

@@ -7,8 +7,10 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.ReplicaId;
 import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimAdmin;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimGroup;
 import dev.braid.sim.cluster.SimNode;
@@ -42,6 +44,19 @@ final class Rollback {
       node.machine().disk().restore(snapshots.get(node.id() - 1));
     }
     founders.forEach(SimNode::start);
+  }
+
+  /** Puts a topic's first lane in a log that has these voters. */
+  static LaneInfo moveTo(SimAdmin admin, String topic, List<Integer> voters) {
+    int log =
+        admin.view().logs().stream()
+            .skip(1)
+            .filter(it -> it.voters().stream().map(ReplicaId::node).toList().containsAll(voters))
+            .findFirst()
+            .orElseThrow()
+            .id();
+    LaneInfo lane = admin.openLanes(topic).getFirst();
+    return lane.log() == log ? lane : admin.move(lane.id(), log);
   }
 
   /** Those that will lose one disk at most. */

@@ -4,14 +4,14 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.ParkedSubKey.State;
 import dev.braid.protocol.model.PoisonMessageException;
-import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -26,19 +26,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log loses its count of a sub-key's dead letters with two disks, and their topic keeps them. */
+@ParameterizedClass(name = "in format {0}")
+@ValueSource(ints = {Format.FIRST_ROLLING, Format.CURRENT})
 class RolledBackDeadLettersTest {
   private static final List<Integer> ROLLED_BACK = List.of(1, 2, 3);
   private static final List<Integer> INTACT = List.of(5, 6);
 
-  private final SimCluster cluster = SimCluster.launch(World.scripted(), 6, 1, Tuning.DEFAULT);
-  private final SimAdmin admin = cluster.admin();
+  private final boolean stamped;
+  private final SimCluster cluster;
+  private final SimAdmin admin;
   private final List<MessageId> handled = new ArrayList<>();
   private SimGroup group;
   private List<SimWorker> workers;
+
+  RolledBackDeadLettersTest(int format) {
+    stamped = format >= HistoryStamps.FORMAT;
+    cluster = SimCluster.launch(World.scripted(), 6, 1, Tuning.DEFAULT, format);
+    admin = cluster.admin();
+  }
 
   @ParameterizedTest(name = "{0} were parked after the snapshots")
   @ValueSource(ints = {0, 3, 8})
@@ -66,7 +76,7 @@ class RolledBackDeadLettersTest {
     assertThat(handled).hasSize(1 + 3 + 5);
   }
 
-  /** The last true letter is of the lane's parent, so nothing says where to read on. */
+  /** The last true letter is of the lane's parent, so only stamps say where to read on. */
   @Test
   void aReplayThatCannotReadTheLaneStopsWithAnErrorUntilASeek() {
     parkTheFirst(INTACT, INTACT);
@@ -74,6 +84,11 @@ class RolledBackDeadLettersTest {
     goBackOver(3);
     List<Sent> later = park(5);
 
+    if (stamped) {
+      assertThatAReleaseEndsWith(later);
+      assertThat(handled).hasSize(1 + 5);
+      return;
+    }
     release(lane);
     cluster.await(
         "it is parked again",
@@ -89,10 +104,9 @@ class RolledBackDeadLettersTest {
   }
 
   @Test
-  @KnownBug(
-      value = "dead-letters-after-a-rollback",
-      failure = "Error: Expecting all elements of: .*shop/bad")
   void soItIsIfTheMessagesLaneMovesBeforeTheRelease() {
+    cluster.awaitWhole();
+    admin.call(new Operation.RaiseFormat(Format.CURRENT), Result.Done.class);
     parkAndGoBack(ROLLED_BACK, INTACT, 3);
     List<Sent> later = park(5);
     moveTo("orders", INTACT);
@@ -168,15 +182,7 @@ class RolledBackDeadLettersTest {
   }
 
   private LaneInfo moveTo(String topic, List<Integer> voters) {
-    int log =
-        admin.view().logs().stream()
-            .skip(1)
-            .filter(it -> it.voters().stream().map(ReplicaId::node).toList().containsAll(voters))
-            .findFirst()
-            .orElseThrow()
-            .id();
-    LaneInfo lane = admin.openLanes(topic).getFirst();
-    return lane.log() == log ? lane : admin.move(lane.id(), log);
+    return Rollback.moveTo(admin, topic, voters);
   }
 
   private NodeReport.OfCursor cursorOf(LaneInfo lane) {

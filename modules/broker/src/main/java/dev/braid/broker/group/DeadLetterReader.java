@@ -4,7 +4,6 @@ import dev.braid.broker.group.DeadLetterRecord.Item;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.LaneInfo;
-import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
@@ -105,13 +104,13 @@ final class DeadLetterReader {
     List<Item> items = DeadLetterRecord.itemsOf(page);
     originals.onScanned(parked, page, items);
     for (Item item : items) {
-      if (item.id().equals(new MessageId(parked.id(), number + letters.size()))) {
-        if (item.id().counter() == parked.letters()) {
-          offset = item.offset(); // It is stored, but has yet to be counted.
-          break;
-        } else if (!originals.disowns(parked, item)) {
-          unwrap(item).ifPresent(letters::add);
-        }
+      long next = number + letters.size();
+      if (next == parked.letters()) {
+        offset = item.offset(); // The next may be stored, but has yet to be counted.
+        break;
+      } else if (DeadLetterRecord.isLetter(item, parked, next)
+          && !originals.disowns(parked, item)) {
+        unwrap(item).ifPresent(letters::add);
       }
     }
     if (!letters.isEmpty()) {

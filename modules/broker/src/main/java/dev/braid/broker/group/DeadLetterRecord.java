@@ -6,8 +6,11 @@ import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Era;
+import dev.braid.protocol.model.HistoryStamp;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.SubKey;
 import java.util.ArrayList;
@@ -31,6 +34,9 @@ final class DeadLetterRecord {
 
   /** Precedes them if the original's {@link Era} is not 0. */
   private static final String ERA = PREFIX + "era";
+
+  /** The bits of a letter's producer that depend on its message's history stamp. */
+  private static final long HISTORY_BITS = 0xFFFF_FFFFL << 31;
 
   /** A record in a page. */
   record Item(long offset, long logTimeMillis, byte[] record) {
@@ -65,6 +71,22 @@ final class DeadLetterRecord {
   }
 
   private DeadLetterRecord() {}
+
+  /**
+   * A log that goes back gives numbers again, but to messages with other stamps. So their letters
+   * have another producer, and the topic does not take them for second copies.
+   */
+  static MessageId idOf(ParkedSubKey parked, long number, long historyStamp) {
+    return new MessageId(parked.id() ^ (historyStamp & HISTORY_BITS), number);
+  }
+
+  /** Whether it is the sub-key's letter of that number, as far as the stamps are known. */
+  static boolean isLetter(Item item, ParkedSubKey parked, long number) {
+    long stamp = HistoryStamps.at(parked.history(), number);
+    MessageId id = item.id();
+    long claimed = id.producer() ^ parked.id();
+    return id.equals(idOf(parked, number, stamp == HistoryStamp.UNKNOWN ? claimed : stamp));
+  }
 
   static List<Item> itemsOf(Page page) {
     List<Item> items = new ArrayList<>();

@@ -4,8 +4,9 @@ import dev.braid.broker.group.DeadLetterRecord.Item;
 import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.storage.PageRequest;
+import dev.braid.protocol.model.HistoryStamp;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.LaneInfo;
-import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
@@ -55,23 +56,25 @@ final class DeadLetterWriter {
     long limit = groupLane.cursor().offsetAt(position);
     if (parked.offset() < limit) {
       busy = true;
-
+      List<HistoryStamp> history = groupLane.lane.history();
+      long stamp = HistoryStamps.at(history, parked.offset());
       groupLane.reader.read(
           groupLane.lane,
           PageRequest.onePage(
               groupLane.lane.id(),
               Range.only(position),
               parked.offset(),
-              limit,
+              Math.min(limit, HistoryStamps.endOfRowAt(history, parked.offset())),
               groupLane.sinceMillis),
           pages ->
               pages
                   .found()
-                  .ifPresentOrElse(it -> append(parked, it.first(), limit), this::retryLater));
+                  .ifPresentOrElse(
+                      it -> append(parked, it.first(), limit, stamp), this::retryLater));
     }
   }
 
-  private void append(ParkedSubKey parked, Page page, long limit) {
+  private void append(ParkedSubKey parked, Page page, long limit, long stamp) {
     if (context.isOver()) {
       return;
     }
@@ -81,7 +84,8 @@ final class DeadLetterWriter {
             .toList();
     int count = Math.min(items.size(), MAX_LETTERS_PER_APPEND);
     long to = count < items.size() ? items.get(count).offset() : page.to();
-    var stored = new Parking.Stored(parked.id(), parked.offset(), to, parked.letters() + count);
+    var stored =
+        new Parking.Stored(parked.id(), parked.offset(), to, parked.letters() + count, stamp);
     nextPassAt = context.nanos() + (to == limit ? PAUSE_NANOS : 0);
     if (count == 0) {
       commit(stored);
@@ -101,7 +105,9 @@ final class DeadLetterWriter {
             .mapToObj(
                 i ->
                     DeadLetterRecord.wrap(
-                        items.get(i), new MessageId(parked.id(), parked.letters() + i), origin))
+                        items.get(i),
+                        DeadLetterRecord.idOf(parked, parked.letters() + i, stamp),
+                        origin))
             .toList();
     topics.append(lanes.getLast(), records, result -> onAppended(stored, result));
   }

@@ -267,6 +267,7 @@ public final class DeliveryManager {
     SliceSender sender = heldBy(joined, progress.grant());
     if (sender != null) {
       LaneDelivery delivery = deliveryOf(sender);
+      sender.reports.onStamp(progress.held());
       sender.onProgress(progress.handled(), progress.consumed(), progress.received());
       delivery.failures.onProgress(sender);
       sender.groupLane.traces.onProgress(sender.range, sender.handled(), progress.traced());

@@ -214,8 +214,10 @@ final class Failures {
   void onFailure(SliceSender sender, Request.Failed report) {
     Failure failure = report.failure();
     SubKey subKey = failure.subKey();
+    sender.reports.onStamp(report.held());
     sender.onProgress(failure.offset(), failure.offset() + 1, failure.offset() + 1);
-    if (sender.nextOffset() != failure.offset()
+    if (sender.reports.hasFailed()
+        || sender.nextOffset() != failure.offset()
         || !couldBeIn(sender, failure)
         || Math.max(subKey.key().length(), subKey.subKey().length()) > Limits.KEY_BYTES) {
       return;

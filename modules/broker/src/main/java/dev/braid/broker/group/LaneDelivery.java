@@ -168,7 +168,11 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
   }
 
   private boolean hasStarted() {
-    started = started || (context.metadata().mayStart(group) && !registry.isAtWorkBefore(group));
+    started =
+        started
+            || (!registry.mayHaveLostLeases(context.lanes().clock().uptimeMillis())
+                && context.metadata().mayStart(group)
+                && !registry.isAtWorkBefore(group));
     return started && lane.role() != TopicRole.STANDBY;
   }
 

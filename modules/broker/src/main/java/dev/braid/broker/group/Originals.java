@@ -5,7 +5,8 @@ import dev.braid.broker.group.DeadLetterRecord.Place;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.LaneIndex;
 import dev.braid.broker.storage.PageRequest;
-import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.HistoryStamp;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
@@ -18,9 +19,9 @@ import java.util.function.Consumer;
  * One parked sub-key's messages in their own lane. A replay reads these in place of dead letters
  * that a rollback has spoilt.
  *
- * <p>If the lane's log goes back, it gives numbers again, and the dead-letter topic may keep only
- * the lost history's letters under them. If the topic's log goes back, its numbers have a gap. This
- * class reads nothing until a scan of the topic has shown one or the other.
+ * <p>If the lane's log goes back in format 4, it gives numbers again, and the dead-letter topic may
+ * keep only the lost history's letters under them. If the topic's log goes back, its numbers have a
+ * gap. This class reads nothing until a scan of the topic has shown one or the other.
  */
 final class Originals {
   private static final long NONE = -1;
@@ -53,7 +54,7 @@ final class Originals {
       long number = letter.id().counter();
       if (number >= next
           && number < parked.letters()
-          && letter.id().equals(new MessageId(parked.id(), number))) {
+          && DeadLetterRecord.isLetter(letter, parked, number)) {
         DeadLetterRecord.placeOf(letter).ifPresent(it -> onLetter(parked, page, number, it));
       }
     }
@@ -62,7 +63,7 @@ final class Originals {
   private void onLetter(ParkedSubKey parked, Page page, long number, Place place) {
     if (number > next) {
       spoilt |= page.lane() == lettersLane;
-    } else if (isLost(parked, place)) {
+    } else if (isLost(parked, number, place)) {
       spoilt = true;
     } else {
       next++;
@@ -73,12 +74,16 @@ final class Originals {
 
   /** Whether the index in memory shows that a letter with a counted number is a lost history's. */
   boolean disowns(ParkedSubKey parked, Item letter) {
-    return DeadLetterRecord.placeOf(letter).filter(it -> isLost(parked, it)).isPresent();
+    return DeadLetterRecord.placeOf(letter)
+        .filter(it -> isLost(parked, letter.id().counter(), it))
+        .isPresent();
   }
 
-  private boolean isLost(ParkedSubKey parked, Place place) {
+  private boolean isLost(ParkedSubKey parked, long number, Place place) {
     LaneIndex index = lane.index();
-    if (place.lane() != lane.id() || place.offset() < index.start()) {
+    if (HistoryStamps.at(parked.history(), number) != HistoryStamp.UNKNOWN
+        || place.lane() != lane.id()
+        || place.offset() < index.start()) {
       return false;
     } else if (place.offset() >= Math.min(parked.offset(), index.end())) {
       return true;

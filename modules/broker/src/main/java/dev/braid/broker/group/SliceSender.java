@@ -7,6 +7,7 @@ import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.storage.PageReader;
 import dev.braid.broker.storage.PageRequest;
 import dev.braid.broker.storage.Pages;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
@@ -46,6 +47,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   final Credit credit = new Credit();
 
   final ShareEstimate share;
+  final ReportCheck reports;
   private final SliceLease lease;
   private final Handover handover = new Handover();
   private final Revocation revocation = new Revocation();
@@ -84,12 +86,6 @@ sealed class SliceSender permits ReplaySender, HeldSender {
    */
   private long emptyTo;
 
-  /** Neither this leader nor an earlier one has sent anything from this offset on. */
-  private long mostSent;
-
-  /** Its worker has claimed more than that, as after a restore of every node from a backup. */
-  private boolean disbelieved;
-
   private long urgedAt = -1;
   private long handledAt;
   private long consumedAt;
@@ -120,7 +116,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     this.handled = slice.offset();
     this.committed = handled;
     this.consumed = handled;
-    this.mostSent = groupLane.lane.end();
+    this.reports = new ReportCheck(groupLane.lane, inherited);
     this.lease = new SliceLease(inherited && worker != 0, context.nanos());
   }
 
@@ -189,7 +185,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   /** Whether its worker has stopped taking work, or gone, or is not believed. */
   boolean isAbandoned() {
     Member member = member();
-    return disbelieved
+    return reports.hasFailed()
         || (member != null && !member.status().taking())
         || (isVacant() && (member == null || !member.isLive(context.nanos())));
   }
@@ -247,7 +243,8 @@ sealed class SliceSender permits ReplaySender, HeldSender {
         handled,
         delivery.attemptsOf(this),
         delivery.aloneBelow(this),
-        groupLane.parkedIn(range));
+        groupLane.parkedIn(range),
+        HistoryStamps.before(groupLane.lane.history(), handled));
   }
 
   /** The offset of its oldest unhandled message, as its worker numbers them. */
@@ -280,8 +277,8 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   }
 
   void onProgress(long nowHandled, long nowConsumed, long nowReceived) {
-    disbelieved |= Math.max(nowHandled, Math.max(nowConsumed, nowReceived)) > mostSent;
-    if (disbelieved) {
+    reports.onOffset(Math.max(nowHandled, Math.max(nowConsumed, nowReceived)));
+    if (reports.hasFailed()) {
       return;
     }
     knownToWorker = true;
@@ -306,11 +303,12 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   }
 
   void onReturn(Request.Return returned) {
+    reports.onStamp(returned.held());
+    long passed = returned.overtaken().map(Request.Return.Overtaken::offset).orElse(0L);
+    reports.onOffset(Math.max(passed, returned.handled()));
     onProgress(returned.handled(), 0, 0);
     overtaken =
-        returned
-            .overtaken()
-            .filter(it -> !disbelieved && range.contains(it.position()) && it.offset() <= mostSent);
+        returned.overtaken().filter(it -> !reports.hasFailed() && range.contains(it.position()));
     handover.onReturned();
     lease.onReturn();
   }
@@ -341,6 +339,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     behind = false;
     if (!delivery.maySend()
         || !announce()
+        || !isBelieved()
         || !member().status().taking()
         || delivery.isHeldBack(this)) {
       return;
@@ -375,6 +374,15 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     }
   }
 
+  /** Asks again for a first report, in case that was lost. */
+  private boolean isBelieved() {
+    if (reports.awaitsFirst() && isActive() && context.nanos() - announcedAt > STRAGGLER_NANOS) {
+      announcedAt = context.nanos();
+      assignTo(client);
+    }
+    return !reports.awaitsFirst() && !reports.hasFailed();
+  }
+
   private long scanned() {
     return Math.max(sent, emptyTo);
   }
@@ -395,7 +403,9 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   private void deliver(Page page) {
     boolean urgent = delivery.isWaitedOn() && page.to() == delivery.limit();
     urgedAt = urgent ? page.to() : urgedAt;
-    client.send(new Reply.Deliver(grant, page, urgent, groupLane.traces.onSent(range, page)));
+    client.send(
+        new Reply.Deliver(
+            grant, groupLane.lane.stamped(page), urgent, groupLane.traces.onSent(range, page)));
     count(page.to(), page.items().length);
   }
 
@@ -406,7 +416,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
       }
       consumedAt = consumed == sent ? context.nanos() : consumedAt;
       sent = to;
-      mostSent = Math.max(mostSent, to);
+      reports.onSent(to);
       credit.spend(to, bytes, context.nanos());
     }
   }

@@ -42,11 +42,14 @@ public final class StretchReader {
               request,
               pages ->
                   done.accept(
-                      pages.found().map(it -> send(read, it)).orElseGet(() -> failure(read))));
+                      pages
+                          .found()
+                          .map(it -> send(lane, read, it))
+                          .orElseGet(() -> failure(read))));
     }
   }
 
-  private PeerMessage.WasRead send(PeerMessage.ReadFor read, Pages pages) {
+  private PeerMessage.WasRead send(Lane lane, PeerMessage.ReadFor read, Pages pages) {
     GroupMembers members = registry.members(read.group());
     List<Integer> bytes = new ArrayList<>();
     for (int i = 0; i < read.takers().size(); i++) {
@@ -54,16 +57,16 @@ public final class StretchReader {
       Member member = members.member(taker.worker());
       bytes.add(
           member != null && member.client().isWritable()
-              ? send(member, taker.grant(), pages.byRange().get(i))
+              ? send(lane, member, taker.grant(), pages.byRange().get(i))
               : PeerMessage.WasRead.NOT_SENT);
     }
     return answer(read, pages.to(), bytes);
   }
 
-  private static int send(Member member, long grant, List<Page> pages) {
+  private static int send(Lane lane, Member member, long grant, List<Page> pages) {
     int bytes = 0;
     for (Page page : pages) {
-      member.client().send(new Reply.Deliver(grant, page, false));
+      member.client().send(new Reply.Deliver(grant, lane.stamped(page), false));
       bytes += page.items().length;
     }
     return bytes;

@@ -4,9 +4,11 @@ import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ public final class WorkerRegistry {
   private record Name(int topic, String group) {}
 
   private final NodeContext node;
+  private final long startedAt;
   private final Function<Integer, GroupMembers> newTeam;
 
   /** By name, and then by first ID: a deleted group's workers may outlast it. */
@@ -35,7 +38,14 @@ public final class WorkerRegistry {
 
   public WorkerRegistry(NodeContext node) {
     this.node = node;
+    this.startedAt = node.nanos();
     this.newTeam = _ -> new GroupMembers(node.loop());
+  }
+
+  /** Whether a log of this age may have gone back as this node started, and forgotten a lease. */
+  boolean mayHaveLostLeases(long logUptimeMillis) {
+    long upNanos = node.nanos() - startedAt;
+    return upNanos < Limits.LEASE_WAIT_NANOS && upNanos / Clock.MILLISECOND < logUptimeMillis;
   }
 
   public GroupMembers members(GroupInfo group) {

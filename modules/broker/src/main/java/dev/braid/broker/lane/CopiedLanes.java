@@ -59,7 +59,14 @@ final class CopiedLanes {
   static void add(List<ByteSlice> records, Lanes lanes, Lane lane, Entry entry, byte[] frame) {
     for (ByteSlice record : records) {
       long position = Records.position(frame, record.from(), record.length());
-      lane.add(entry, frame, record.from(), record.length(), position, lanes.clock());
+      lane.add(
+          entry,
+          frame,
+          record.from(),
+          record.length(),
+          position,
+          lanes.clock(),
+          lanes.historyStamp);
       lanes.openSegment().onSaved(lanes.clock());
     }
   }

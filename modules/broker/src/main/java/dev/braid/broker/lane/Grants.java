@@ -10,6 +10,11 @@ import java.util.List;
  * Gives each group its first slices of a lane, and every slice a grant that was never used before.
  */
 final class Grants {
+  /** Leaves room below the greatest ID for more grants than any term gives. */
+  private static final long MOST_BASE = Long.MAX_VALUE / Ids.LOGS / 2;
+
+  private static final long LONGEST_JUMP = 1L << 32;
+
   private final int log;
   private long last;
 
@@ -20,6 +25,11 @@ final class Grants {
 
   long next() {
     return Ids.of(++last, log);
+  }
+
+  /** At each new leader, so that a log that has gone back gives no grant or parked ID again. */
+  void jump(long historyStamp) {
+    last = (last + Math.floorMod(historyStamp, LONGEST_JUMP)) % MOST_BASE;
   }
 
   long last() {

@@ -1,6 +1,7 @@
 package dev.braid.broker.lane;
 
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.ParkedSubKey.State;
@@ -51,9 +52,18 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
   @Tag(1)
   public record Park(SubKey subKey, long offset, String error) implements Change {}
 
-  /** Its messages between two offsets are in the dead-letter topic, which makes so many in all. */
+  /**
+   * Its messages between two offsets, which have this stamp, are in the dead-letter topic. That
+   * makes so many in all.
+   */
   @Tag(2)
-  public record Stored(long id, long from, long to, long letters) implements Change {}
+  public record Stored(long id, long from, long to, long letters, @Since(5) long historyStamp)
+      implements Change {
+    ParkedSubKey applyTo(ParkedSubKey parked) {
+      return (letters > parked.letters() ? parked.stamped(historyStamp) : parked)
+          .storedTo(to, letters);
+    }
+  }
 
   /** Asks for a replay, from the dead letter with this number. */
   @Tag(3)
@@ -125,9 +135,7 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
     return switch (change) {
       case Park park -> park(park, newId);
       case Stored stored ->
-          update(
-              stored.id,
-              it -> it.offset() == stored.from ? it.storedTo(stored.to, stored.letters) : it);
+          update(stored.id, it -> it.offset() == stored.from ? stored.applyTo(it) : it);
       case Release release ->
           update(
               release.id,

@@ -81,7 +81,12 @@ final class LaneReads {
       reader.read(
           lane,
           PageRequest.onePage(lane.id(), range, from, to, 0),
-          pages -> onRead(lane, pages, it -> done.accept(new Result.Messages(it.first())), done));
+          pages ->
+              onRead(
+                  lane,
+                  pages,
+                  it -> done.accept(new Result.Messages(lane.stamped(it.first()))),
+                  done));
     }
   }
 

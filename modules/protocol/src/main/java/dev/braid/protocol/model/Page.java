@@ -3,6 +3,7 @@ package dev.braid.protocol.model;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.codec.Since;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,8 +12,14 @@ import java.util.List;
  *
  * @param to the offset after the last one looked at
  * @param items for each message: its offset less {@code from}, its log's time, and its record
+ * @param history the stamps of these offsets and of the one before them, as far as they are known
  */
-public record Page(long lane, long from, long to, byte[] items) {
+public record Page(
+    long lane, long from, long to, byte[] items, @Since(5) List<HistoryStamp> history) {
+  public Page(long lane, long from, long to, byte[] items) {
+    this(lane, from, to, items, List.of());
+  }
+
   /** Throws {@link MalformedException} if a record is damaged. */
   public List<Delivery> deliveries() {
     List<Delivery> deliveries = new ArrayList<>();

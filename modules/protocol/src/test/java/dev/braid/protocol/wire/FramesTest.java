@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Page;
@@ -35,12 +36,12 @@ class FramesTest {
 
   @Property(tries = 500)
   void aRequestSurvivesTheWireWholeOrNotAtAll(@ForAll("requests") Request request) {
-    survivesWholeOrNotAtAll(Request.CODEC, request);
+    survivesWholeOrNotAtAll(Request.CODEC.in(Format.CURRENT), request);
   }
 
   @Property(tries = 500)
   void aReplySurvivesTheWireWholeOrNotAtAll(@ForAll("replies") Reply reply) {
-    survivesWholeOrNotAtAll(Reply.CODEC, reply);
+    survivesWholeOrNotAtAll(Reply.CODEC.in(Format.CURRENT), reply);
   }
 
   @Test

@@ -124,6 +124,7 @@ public final class GroupHistory {
   private boolean isSettled(Sent sent) {
     return !sent.topic.equals(topic)
         || sent.sentAt < ignoredBefore
+        || (sent.rolledBack && sent.stored == null)
         || placeInRun.containsKey(sent)
         || skippable.contains(sent.id)
         || isExcused(sent);

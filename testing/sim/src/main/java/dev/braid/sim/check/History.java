@@ -107,6 +107,15 @@ public final class History {
         sent.stored == null || sent.answer != Answer.NOT_WRITTEN, () -> sent + " was read");
   }
 
+  /** Two disks have gone back, and lost these. Their places may be given again. */
+  public void onRolledBack(List<Sent> lost) {
+    for (Sent sent : lost) {
+      sent.stored().ifPresent(it -> byPlace.remove(new Place(it.lane(), it.offset())));
+      sent.stored = null;
+      sent.rolledBack = true;
+    }
+  }
+
   /** The message that a reader has seen at this place, if any. */
   public Optional<Sent> at(long lane, long offset) {
     return Optional.ofNullable(byPlace.get(new Place(lane, offset)));

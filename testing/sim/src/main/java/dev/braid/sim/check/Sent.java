@@ -40,6 +40,9 @@ public final class Sent {
   /** Whether its topic may have been deleted, so that it is owed to nobody. */
   boolean forfeited;
 
+  /** Whether it was lost with two disks. It is owed only if it is stored again. */
+  boolean rolledBack;
+
   Sent(String topic, MessageId id, Message message, long sentAt, Sent previous) {
     this.topic = topic;
     this.id = id;

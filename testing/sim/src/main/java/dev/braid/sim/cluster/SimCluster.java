@@ -130,7 +130,11 @@ public final class SimCluster {
 
   /** For a cluster too large to watch: it returns at once, and promise 7 goes unchecked. */
   public static SimCluster launch(World world, int nodes, int zones, Tuning tuning) {
-    return new SimCluster(world, nodes, zones, LogSettings.DEFAULT, tuning, Format.CURRENT);
+    return launch(world, nodes, zones, tuning, Format.CURRENT);
+  }
+
+  public static SimCluster launch(World world, int nodes, int zones, Tuning tuning, int format) {
+    return new SimCluster(world, nodes, zones, LogSettings.DEFAULT, tuning, format);
   }
 
   /** Starts one more node, which joins by itself. */

@@ -114,7 +114,7 @@ final class HeldSlice {
     this.grant = assign.grant();
     this.assign = assign;
     this.parked = new ParkedFilter(assign.parked());
-    this.pages = new PageQueue(assign.offset());
+    this.pages = new PageQueue(assign.offset(), assign.held());
     this.oneKey = assign.range().isWithinOneKey();
     this.grantedAt = now;
     this.leasedAt = now;
@@ -170,7 +170,7 @@ final class HeldSlice {
   }
 
   Request.Return toReturn() {
-    return new Request.Return(grant, handled(), overtaken(), timedOutBelow);
+    return new Request.Return(grant, handled(), overtaken(), timedOutBelow, pages.held());
   }
 
   int group() {
@@ -337,7 +337,8 @@ final class HeldSlice {
   }
 
   Request.Progress askAgain() {
-    return new Request.Progress(grant, handled(), pages.consumed(), Request.Progress.SEND_AGAIN);
+    return new Request.Progress(
+        grant, handled(), pages.consumed(), Request.Progress.SEND_AGAIN, List.of(), pages.held());
   }
 
   Request.Progress report() {
@@ -347,6 +348,6 @@ final class HeldSlice {
     reportedMark = mark();
     urgentOffset = handled() >= urgentOffset ? Long.MAX_VALUE : urgentOffset;
     return new Request.Progress(
-        grant, handled(), pages.consumed(), pages.received(), traced.takeAnswers());
+        grant, handled(), pages.consumed(), pages.received(), traced.takeAnswers(), pages.held());
   }
 }

@@ -194,7 +194,11 @@ public final class Inbox {
               error);
       reports.send(
           message.slice.node,
-          new Request.Failed(message.slice.grant, failure, Retries.failingKeyOf(message.slice)));
+          new Request.Failed(
+              message.slice.grant,
+              failure,
+              Retries.failingKeyOf(message.slice),
+              message.slice.pages.held()));
     }
   }
 

@@ -1,9 +1,12 @@
 package dev.braid.client.core.worker;
 
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.HistoryStamp;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Page;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The pages of one slice, put back in order and read one message at a time. */
@@ -19,7 +22,11 @@ final class PageQueue {
   private long received;
   private long consumed;
 
-  PageQueue(long offset) {
+  /** That of the offset before {@link #received}. */
+  private Optional<HistoryStamp> held;
+
+  PageQueue(long offset, Optional<HistoryStamp> held) {
+    this.held = held;
     this.received = offset;
     this.consumed = offset;
   }
@@ -44,8 +51,11 @@ final class PageQueue {
     return page.from() > received;
   }
 
+  /** A page of another history is dropped. The next report has its leader take the slice back. */
   private void append(Page page) {
-    if (page.to() > received) {
+    if (page.to() > received
+        && !(held.isPresent() && HistoryStamps.contradict(page.history(), held.get()))) {
+      held = HistoryStamps.before(page.history(), page.to());
       pages.add(page);
       queuedBytes += page.items().length;
       received = page.to();
@@ -110,6 +120,10 @@ final class PageQueue {
   /** Everything below this offset has arrived. */
   long received() {
     return received;
+  }
+
+  Optional<HistoryStamp> held() {
+    return held;
   }
 
   /** Everything below this offset has been read. */

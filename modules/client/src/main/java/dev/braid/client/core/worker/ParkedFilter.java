@@ -42,7 +42,7 @@ final class ParkedFilter {
         kept.raw(items, itemAt, in.at() - itemAt);
       }
     }
-    return new Page(page.lane(), page.from(), page.to(), kept.finish());
+    return new Page(page.lane(), page.from(), page.to(), kept.finish(), page.history());
   }
 
   private boolean isParked(byte[] items, int at, int length) {
