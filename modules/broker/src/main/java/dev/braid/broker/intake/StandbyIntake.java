@@ -116,7 +116,9 @@ public final class StandbyIntake {
 
   private Optional<Result> refusalOf(Operation.WriteStandby request, int bytes) {
     Optional<TopicInfo> topic = StandbyLanes.find(context.lanes(), request.topic());
-    if (topic.isEmpty()) {
+    if (topic.isEmpty() && context.lanes().mayCome(request.lane())) {
+      return Optional.of(Result.Failed.of(Problem.Code.UNAVAILABLE, "the lane has yet to open"));
+    } else if (topic.isEmpty()) {
       return Optional.of(resultOf(StandbyLanes.Outcome.NO_SUCH_STANDBY));
     } else if (context.node().format().get() < Command.Import.FORMAT) {
       return Optional.of(Imports.invalid("a standby needs a later format"));
