@@ -78,6 +78,7 @@ public class Load {
   static final List<Thread> finite = new ArrayList<>();
 
   static void loop(String name, int pause, boolean always, Step step) {
+    if (!name.matches(System.getProperty("only", ".*"))) return;
     Random r = new Random(seed * 31 + (role + name).hashCode());
     Thread t =
         Thread.ofPlatform()
@@ -640,6 +641,10 @@ public class Load {
       String name = "e" + i;
       loop(name, 100, false, r -> life(admin, name, r));
     }
+    for (int i = 0; i < Integer.getInteger("guards", 2); i++) {
+      String name = "u" + i;
+      loop(name, 100, false, r -> guarded(admin, name, r));
+    }
   }
 
   static void expect(String promise, double begin, long least, long most, long got, String text) {
@@ -844,6 +849,118 @@ public class Load {
       }
       expect("G1.22", begin, 0, 0, ok, life);
       p.abort();
+      braid.close();
+    }
+  }
+
+  /** Unforced deletes race with sends, seals, alters and releases, until the topic is gone. */
+  static void guarded(Admin admin, String t, Random r) throws Exception {
+    insist("topic create " + t + " --lanes " + (1 + r.nextInt(3)), "exists");
+    double begin = now(), from = begin + r.nextInt(6);
+    Set<String> acked = ConcurrentHashMap.newKeySet(), denied = ConcurrentHashMap.newKeySet();
+    Map<String, String> places = new ConcurrentHashMap<>();
+    Map<String, Long> last = new ConcurrentHashMap<>();
+    List<String> twice = new CopyOnWriteArrayList<>(), late = new CopyOnWriteArrayList<>();
+    List<String> gaps = new CopyOnWriteArrayList<>();
+    boolean parks = r.nextBoolean();
+    var over = new AtomicBoolean();
+    var threads = new ArrayList<Thread>();
+    Braid braid = connect(10);
+    var brief = ProducerOptions.DEFAULT.withDeadline(Duration.ofMillis(100 + r.nextInt(900)));
+    Producer p = braid.producer(t, brief.withDirectConnections(1 + r.nextInt(4)));
+    NamedProducer named = braid.namedProducer(t, "n", ProducerOptions.DEFAULT);
+    try {
+      admin.ensureGroup(t, "g", GroupSettings.DEFAULT.withStrict(r.nextBoolean()));
+      if (parks) admin.setDeadLetters(t, "g", t + "-letters", 2);
+      if (r.nextBoolean()) admin.passStuck(t, "g", true);
+      for (int i = r.nextInt(3); i >= 0; i--)
+        braid.worker(
+            t,
+            "g",
+            WorkerOptions.DEFAULT.withConcurrency(1 + r.nextInt(4)),
+            d -> {
+              String value = new String(d.message().value(), UTF_8), sub = d.message().subKey();
+              String[] v = value.split(":");
+              if (Double.parseDouble(v[2]) > now()) throw new PoisonMessageException("bad");
+              String place = d.lane() + "/" + d.offset(), old = places.putIfAbsent(value, place);
+              long n = Long.parseLong(v[0]), before = last.getOrDefault(sub, 0L);
+              if (old == null && n < before) late.add(value);
+              if (old == null && sub.startsWith("n") && before != Long.parseLong(v[1]))
+                gaps.add(value);
+              if (old == null) last.put(sub, n);
+              else if (!old.equals(place) && d.lane() != 0 && !old.startsWith("0/"))
+                twice.add(value);
+            });
+      Map<String, Long> sent = new HashMap<>();
+      List<Step> steps =
+          List.of(
+              q -> {
+                for (int k = q.nextInt(6); k > 0; k--, sleep(q.nextInt(8))) {
+                  long n = numbers.incrementAndGet();
+                  String sub = (q.nextBoolean() ? "n" : "p") + q.nextInt(4);
+                  double bad = q.nextInt(25) == 0 ? now() + q.nextInt(4) : 0;
+                  String value = n + ":" + sent.getOrDefault(sub, 0L) + ":" + bad;
+                  sent.put(sub, n);
+                  Message m = Message.of("k", sub, value.getBytes(UTF_8));
+                  p.resume("k", sub);
+                  (sub.startsWith("n") ? named.send(n, m) : p.send(m))
+                      .whenComplete(
+                          (_, e) -> {
+                            if (e == null) acked.add(value);
+                            else if (e instanceof SendException it
+                                && it.outcome().name().equals("NOT_WRITTEN")) denied.add(value);
+                          });
+                }
+              },
+              q -> {
+                admin.ensureGroup(t, "spare", new GroupSettings(-1, true));
+                admin.seekGroup(t, "spare", -1);
+                admin.deleteGroupIfRead(t, "spare");
+                expect("O14.2 (spare group)", now(), 0, 0, 0, t);
+              },
+              q -> {
+                if (q.nextInt(5) == 0) reshape(admin, t, q);
+                if (q.nextInt(5) == 0) cli("topic alter " + t + " --retention 9h");
+                Snapshot s = Snapshot.take(admin);
+                GroupInfo g = s.group(t, "g");
+                for (ParkedRow it : GroupLag.of(s, s.topic(t), g).parked())
+                  if (it.state() == ParkedSubKey.State.PARKED && q.nextInt(3) == 0)
+                    admin.releaseSubKey(it.lane(), g.id(), it.id(), it.firstLetter());
+              });
+      for (Step step : steps) {
+        Random q = new Random(r.nextLong());
+        Runnable again =
+            () -> {
+              for (; !over.get(); sleep(q.nextInt(1200)))
+                try {
+                  step.run(q);
+                } catch (Exception e) {
+                }
+            };
+        threads.add(Thread.ofPlatform().start(again));
+      }
+      boolean gone = false;
+      for (; !gone && loading() && now() < begin + 15; sleep(r.nextInt(100)))
+        try {
+          if (now() < from) continue;
+          admin.deleteTopicIfRead(t);
+          gone = true;
+        } catch (BraidException e) {
+          gone = e.getMessage().contains("there is no topic");
+        }
+      sleep(500);
+      acked.removeAll(places.keySet());
+      denied.retainAll(places.keySet());
+      if (gone) expect("O14.2 (race)", begin, 0, 0, acked.size(), t + " " + parks + " " + acked);
+      expect("G5.1 (race)", begin, 0, 0, denied.size(), t + " " + denied);
+      expect("B13 (race)", begin, 0, 0, twice.size(), t + " " + twice);
+      expect("D2 (race)", begin, 0, 0, late.size() + gaps.size(), t + " " + late + gaps);
+    } finally {
+      over.set(true);
+      p.abort();
+      named.abort();
+      for (Thread it : threads) it.join();
+      insist("topic delete " + t + " --force", "there is no topic");
       braid.close();
     }
   }

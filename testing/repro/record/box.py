@@ -56,6 +56,12 @@ class Box:
            " && ip link set br0 up && nft 'add table bridge f; add chain bridge f d { type filter hook forward priority 0; }'"
            f" && mkdir /run/rel && cp -r {jars} /run/rel/lib && cp {checkout}/braid"
            f" {checkout}/modules/server/src/main/resources/dev/braid/server/node*.options /run/rel")
+        self.old = set(range(1, nodes + 1)) if "OLD" in os.environ else set()  # They run the release in the checkout OLD.
+        if self.old:
+            shown = sh("$OLD/braid java -XX:-UsePerfData -XshowSettings:properties -version 2>&1")
+            jars = Path(re.search(r"java\.class\.path = (.*)", shown)[1]).parent
+            sh(f"mkdir /run/old && cd $OLD && cp -r {jars} /run/old/lib"
+               " && cp braid modules/server/src/main/resources/dev/braid/server/node*.options /run/old")
         for it in sources:
             sh(f"{jdk}/bin/javac -J-XX:-UsePerfData -proc:none -cp '/run/rel/lib/*' -d /run/classes {HERE / it}"
                f" && {jdk}/bin/jar -J-XX:-UsePerfData cf /run/rel/lib/load.jar -C /run/classes .")
@@ -85,7 +91,7 @@ class Box:
         if Path(f"/run/clock{host}").exists():  # The file holds the host's offset in seconds.
             clock = {"LD_PRELOAD": next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")), "FAKETIME_TIMESTAMP_FILE": f"/run/clock{host}",
                          "FAKETIME_CACHE_DURATION": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
-        return subprocess.Popen([*inside, "/run/rel/braid", *map(str, words)], text=True, **pipes,
+        return subprocess.Popen([*inside, "/run/old/braid" if host in self.old else "/run/rel/braid", *map(str, words)], text=True, **pipes,
                                 env=dict(os.environ, **clock, JAVA_OPTS="-XX:-UsePerfData -XX:TieredStopAtLevel=1 " + options))
 
     def cli(self, command, host=None, input=None, seeds=None):

@@ -86,6 +86,8 @@ def main(out):
         some, user, workers = r.sample(others, r.randint(1, len(others))), r.randint(100, 103), r.choice(["workers0", "workers1"])
         b.say("fault", kind, h, some, user, workers)
         if kind == "kill": b.kill(h)
+        elif kind == "upgrade" and (old := b.old & set(up())): b.kill(h := min(old), signal.SIGTERM); b.old.remove(h)
+        elif kind == "upgrade": b.say("upgrade:", *ask("cluster upgrade"))  # Only if it is named, with OLD=CHECKOUT.
         elif kind == "term": b.kill(h, signal.SIGTERM)
         elif kind == "pause": b.nodes[h].send_signal(signal.SIGSTOP)
         elif kind == "power": b.power_off(h)
