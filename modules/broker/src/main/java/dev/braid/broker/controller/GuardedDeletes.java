@@ -23,7 +23,7 @@ import java.util.TreeMap;
 /**
  * Permits a delete only if it drops nothing unread. Every log is asked twice: first while the topic
  * is open, so that most refusals hold up no write; and then while it is closing, when no message
- * can follow the answer.
+ * can follow the answer. A group's delete closes nothing: the topic keeps a later message, just as if it had come after the delete.
  *
  * <p>Only an attempt of the command closes or deletes. All else here is in memory and ends by
  * itself, and the topic is then reopened, as it is by the next leader. See journal/commands.md.
@@ -99,16 +99,12 @@ final class GuardedDeletes {
           Problem.Code.INVALID, Operation.DeleteTopic.UNREAD + inquiry.objection);
     } else if (!inquiry.unanswered.isEmpty()) {
       return NOT_YET;
-    } else if (!topic.closing()) {
+    } else if (group == AskUnread.EVERY_GROUP && !topic.closing()) {
       inquiry.until = node.nanos() + PATIENCE_NANOS;
       return new Decision(List.of(closing(topic, true)), NOT_YET.result());
     }
     byTopic.remove(topic.id());
-    List<Change> changes = new ArrayList<>(delete.changes());
-    if (group != AskUnread.EVERY_GROUP) {
-      changes.add(closing(topic, false));
-    }
-    return new Decision(changes, delete.result());
+    return delete;
   }
 
   private Inquiry begin(TopicInfo topic, int group) {

@@ -193,6 +193,7 @@ public final class Call implements Link.Listener {
   /** Whether the problem is the recorded outcome of this ticket, and so of every attempt. */
   private boolean isOutcomeOfCommand(Problem problem) {
     return ticket.isPresent()
+        && !(operation instanceof Operation.LaneCommand)
         && problem.code() != Problem.Code.DENIED
         && problem.code() != Problem.Code.EXPIRED;
   }

@@ -57,7 +57,12 @@ class GuardedDeleteTest {
 
     ledger.hire(1, MILLISECOND).awaitCaughtUp();
     shop.run(1);
-    shop.admin.call(GROUP, Result.Done.class);
+    shop.admin.start(GROUP, answers::add);
+    while (answers.isEmpty()) {
+      shop.run(0.001);
+      assertThat(shop.cluster.leaderOf(Ids.CONTROLLER_LOG).broker().view().topics()).noneMatch(TopicInfo::closing);
+    }
+    assertThat(answers).containsExactly(new Result.Done());
 
     assertThat(shop.admin.view().groups()).isEmpty();
     assertThat(shop.admin.view().topics()).noneMatch(TopicInfo::closing);

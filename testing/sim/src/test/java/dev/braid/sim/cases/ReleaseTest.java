@@ -1,5 +1,8 @@
 package dev.braid.sim.cases;
 
+import dev.braid.protocol.wire.Reply;
+import java.util.Optional;
+import java.util.ArrayList;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -109,6 +112,29 @@ class ReleaseTest {
     shop.run(5);
 
     assertThat(order).allMatch(ledger::hasHandled);
+  }
+
+  @Test
+  void aReleaseWhoseAnswerIsLostRunsOnceAndSaysSo() {
+    LaneInfo lane = shop.startingLanes.getFirst();
+    park(lane, 2);
+    ledger.throwOn(_ -> false);
+    NodeReport.OfCursor cursor = shop.cursorOf(lane);
+    var release = new Operation.ReleaseSubKey(lane.id(), cursor.group(), cursor.parked().getFirst().id(), 0);
+    RawClient operator = new RawClient(shop.cluster, "operator", shop.cluster.leaderOf(lane.log())).greet();
+    shop.run(0.1);
+    List<Result> answers = new ArrayList<>();
+    operator.onReply = reply -> answers.add(((Reply.Answer) reply).result());
+    operator.send(new Request.Call(1, release));
+    shop.run(0.1);
+    var ticket = Optional.of(((Result.Issued) answers.removeFirst()).ticket());
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      operator.send(new Request.Call(1, release, ticket));
+      shop.run(3);
+    }
+
+    assertThat(answers).containsExactly(new Result.Done(), new Result.Done());
   }
 
   @Test
