@@ -23,7 +23,8 @@ import java.util.TreeMap;
 /**
  * Permits a delete only if it drops nothing unread. Every log is asked twice: first while the topic
  * is open, so that most refusals hold up no write; and then while it is closing, when no message
- * can follow the answer. A group's delete closes nothing: the topic keeps a later message, just as if it had come after the delete.
+ * can follow the answer. A group's delete closes nothing: the topic keeps a later message, just as
+ * if it had come after the delete.
  *
  * <p>Only an attempt of the command closes or deletes. All else here is in memory and ends by
  * itself, and the topic is then reopened, as it is by the next leader. See journal/commands.md.

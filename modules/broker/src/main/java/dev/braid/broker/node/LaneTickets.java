@@ -1,15 +1,15 @@
 package dev.braid.broker.node;
 
-import dev.braid.protocol.wire.Result;
-import dev.braid.protocol.wire.Problem;
-import dev.braid.protocol.wire.Operation;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.Optional;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
 import dev.braid.protocol.wire.Ticket;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 
 /**
  * Keeps a command on a lane from being executed late. Its ticket shows that its caller was still
@@ -22,8 +22,11 @@ final class LaneTickets {
   private static final long LIFE_NANOS = 2 * Clock.SECOND;
 
   private static final int MAX_OUTCOMES = 4_096;
-  private static final Result PENDING = Result.Failed.of(Problem.Code.UNAVAILABLE, "the command is still being carried out");
-  private static final Result UNKNOWN = Result.Failed.of(Problem.Code.EXPIRED, "the lane's leader does not know the command's ticket");
+  private static final Result PENDING =
+      Result.Failed.of(Problem.Code.UNAVAILABLE, "the command is still being carried out");
+  private static final Result UNKNOWN =
+      Result.Failed.of(
+          Problem.Code.EXPIRED, "the lane's leader does not know the command's ticket");
 
   /** With its lane, so that a guessed ticket tells nothing of another's topic. */
   private record Use(Ticket ticket, long lane) {}
@@ -43,8 +46,11 @@ final class LaneTickets {
     this.issuer = issuer;
   }
 
-  /** The answer to an attempt that must not be executed. If there is none, call {@link #onEnded}. */
-  Optional<Result> answerTo(Operation.LaneCommand command, Optional<Ticket> given, int topic, int term, long now) {
+  /**
+   * The answer to an attempt that must not be executed. If there is none, call {@link #onEnded}.
+   */
+  Optional<Result> answerTo(
+      Operation.LaneCommand command, Optional<Ticket> given, int topic, int term, long now) {
     if (given.isEmpty()) {
       return issue(term, now);
     }
@@ -60,9 +66,14 @@ final class LaneTickets {
       }
       return Optional.empty();
     }
-    boolean mayHaveRun = ticket.issuer() != issuer || ticket.number() <= forgotten || (outcome != null && ticket.term() != term);
+    boolean mayHaveRun =
+        ticket.issuer() != issuer
+            || ticket.number() <= forgotten
+            || (outcome != null && ticket.term() != term);
     // A lane is sealed only once, so a seal may be tried again under the next leader.
-    return mayHaveRun && command instanceof Operation.OnCursor ? Optional.of(UNKNOWN) : issue(term, now);
+    return mayHaveRun && command instanceof Operation.OnCursor
+        ? Optional.of(UNKNOWN)
+        : issue(term, now);
   }
 
   void onEnded(Operation.LaneCommand command, Ticket ticket, Result outcome) {
@@ -70,7 +81,9 @@ final class LaneTickets {
   }
 
   private static boolean isFinal(Result outcome) {
-    return outcome instanceof Result.Failed(Problem problem) ? problem.code() != Problem.Code.UNAVAILABLE : !(outcome instanceof Result.Redirect);
+    return outcome instanceof Result.Failed(Problem problem)
+        ? problem.code() != Problem.Code.UNAVAILABLE
+        : !(outcome instanceof Result.Redirect);
   }
 
   /** Its nonce is its time. */

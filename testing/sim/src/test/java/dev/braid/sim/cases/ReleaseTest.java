@@ -1,8 +1,5 @@
 package dev.braid.sim.cases;
 
-import dev.braid.protocol.wire.Reply;
-import java.util.Optional;
-import java.util.ArrayList;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,12 +12,15 @@ import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimWorker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,8 +120,10 @@ class ReleaseTest {
     park(lane, 2);
     ledger.throwOn(_ -> false);
     NodeReport.OfCursor cursor = shop.cursorOf(lane);
-    var release = new Operation.ReleaseSubKey(lane.id(), cursor.group(), cursor.parked().getFirst().id(), 0);
-    RawClient operator = new RawClient(shop.cluster, "operator", shop.cluster.leaderOf(lane.log())).greet();
+    var release =
+        new Operation.ReleaseSubKey(lane.id(), cursor.group(), cursor.parked().getFirst().id(), 0);
+    RawClient operator =
+        new RawClient(shop.cluster, "operator", shop.cluster.leaderOf(lane.log())).greet();
     shop.run(0.1);
     List<Result> answers = new ArrayList<>();
     operator.onReply = reply -> answers.add(((Reply.Answer) reply).result());
