@@ -120,14 +120,7 @@ final class Load implements AutoCloseable {
     assertThat(failures).isEmpty();
 
     List<LaneInfo> lanes =
-<<<<<<< HEAD
         admin.cluster().lanes().stream().sorted(Comparator.comparingInt(LaneInfo::epoch)).toList();
-=======
-        view.lanes().stream()
-            .filter(it -> it.topic() == topic)
-            .sorted(Comparator.comparingInt(LaneInfo::epoch))
-            .toList();
->>>>>>> 416aefa4 (style: format)
     List<Delivery> stored = new ArrayList<>();
     for (LaneInfo lane : lanes) {
       for (Page page = admin.readLane(lane.id(), lane.range(), 0);
