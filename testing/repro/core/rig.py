@@ -1,0 +1,22 @@
+"""The box of record/, with TLS."""
+import sys
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parent.parent / "record"))
+from box import Box, enter, sh, within
+
+__all__ = ["HERE", "Box", "TlsBox", "enter", "sh", "within"]
+HERE = Path(__file__).resolve().parent
+
+
+class TlsBox(Box):
+    def spawn(self, host, log, *words, **how):
+        if not Path("/run/tls").exists():
+            nodes = " ".join(f"--node {it}=10.0.0.{it}" for it in range(1, self.seeds.count(",") + 2))
+            rules = " ".join(f"--allow 'app {it}'" for it in ("produce *", "consume * group *", "administer *", "observe *"))
+            sh(f"/run/rel/braid credentials --dir /run/tls {nodes} --client app {rules}")
+        if words[0] == "server":
+            words = (*(it for it in words if it != "--insecure=true"), f"--credentials=/run/tls/node-{host}", "--access=/run/tls/access.rules")
+        elif words[0] != "java":
+            words = (*words, "--credentials=/run/tls/app")
+        return super().spawn(host, log, *words, **how)

@@ -1,0 +1,82 @@
+"""The box of ../record, with metrics, a real Prometheus, and a second release. RELEASED=FOLDER names a built a5a6928b."""
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parent.parent / "record"))
+from box import Box, enter, sh, within
+
+__all__ = ["CONTROL", "Watch", "enter", "sh", "within"]
+CONTROL = sys.argv[2:] == ["control"]
+
+
+def get(url):
+    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10).read().decode()
+
+
+class Watch(Box):
+    def __init__(self, out, old=False, clocks=False, **settings):
+        self.checkout, self.old = Path(sys.argv[1]).resolve(), set()
+        super().__init__(self.checkout, out, 0, settings, clocks=clocks)
+        if old:
+            self.install_old()
+            self.old = {"node1", "node2", "node3"}
+        self.seeds = ",".join(f"10.0.0.{it}:7400" for it in (1, 2, 3))
+        for host in 1, 2, 3:
+            self.add_host(host)
+            self.start(host, format=3)
+        self.heal()
+
+    def install_old(self):
+        if not (source := os.environ.get("RELEASED")):
+            source = "/run/source"
+            sh(f"mkdir {source} && git -C {self.checkout} archive a5a6928b | tar x -C {source}")
+            subprocess.run([f"{source}/braid", "--version"], check=True)
+        shutil.copytree(next(Path(source).glob(".braid/build/cli-*")), "/run/old/lib")
+        sh(f"cp {source}/braid {source}/modules/server/src/main/resources/dev/braid/server/node*.options /run/old")
+
+    def spawn(self, host, log, *words, options="", **pipes):
+        if log not in self.old:
+            return super().spawn(host, log, *words, options=options, **pipes)
+        with (self.out / f"{log}.log").open("a") as errors:
+            return subprocess.Popen(["nsenter", f"--net=/run/netns/h{host}", "/run/old/braid", *words], stderr=errors,
+                                    env=dict(os.environ, JAVA_OPTS="-XX:-UsePerfData -XX:TieredStopAtLevel=1 " + options))
+
+    def heal(self):
+        assert within(70, lambda: all(self.cli(f"cluster health --node {it}")[0] == 0 for it in self.nodes))
+
+    def metric(self, pattern):
+        """The values of the series that match, on all running nodes."""
+        return [float(line.rsplit(" ", 1)[1]) for h, it in self.nodes.items() if it
+                for line in get(f"http://10.0.0.{h}:8400/metrics").splitlines() if re.match(pattern, line)]
+
+    def prometheus(self):
+        """With the shipped rules."""
+        Path("/run/prometheus.yml").write_text(json.dumps({
+            "global": {"scrape_interval": "3s", "evaluation_interval": "3s"}, "rule_files": [f"{self.checkout}/deploy/monitoring/alerts.yml"],
+            "scrape_configs": [{"job_name": "braid", "static_configs": [{"targets": [f"10.0.0.{it}:8400" for it in self.nodes]}]}]}))
+        subprocess.Popen(["prometheus", "--config.file=/run/prometheus.yml", "--storage.tsdb.path=/run/tsdb", "--web.listen-address=127.0.0.1:9090"],
+                         stderr=subprocess.DEVNULL)
+
+        def scraped():
+            try:
+                return len(self.query("braid_ready")) == len(self.nodes)
+            except OSError:
+                return False
+        assert within(40, scraped)
+
+    def query(self, text):
+        return json.loads(get("http://127.0.0.1:9090/api/v1/query?query=" + urllib.parse.quote(text)))["data"]["result"]
+
+    def alerts(self):
+        """Those that are pending or firing."""
+        return sorted({it["metric"]["alertname"] for it in self.query("ALERTS")})
+
+    def logged(self, host, text):
+        return [it for it in (self.out / f"node{host}.log").read_text().splitlines() if text in it]
