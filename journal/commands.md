@@ -17,11 +17,13 @@ The logs are first asked while the topic is open, so most refusals hold up no wr
 
 It is a two-phase commit, and blocks as one does: if the controller is lost while a topic is closing, that topic's writes wait for it. A log that reopened by itself could acknowledge a message that a committed delete then drops.
 
+A group's delete at first closed the topic too. That bought nothing, since the waiting message was then saved and never read by the group, and it [stopped live producers](bugs/closing-topic-stays-shut.md).
+
 Format 4 cannot record a closing topic, so there the delete is refused.
 
 ## Tickets on lanes
 
-A count of parkings would mend only a release, and needs a format. A ticket covers every lane command, and needs none. At first each command voided all outstanding tickets of its topic. Forty splits at once then kept asking again, and `GreedyOwnerTest` failed. Now they run in the order of their tickets.
+A count of parkings would mend only a release, and needs a format. A ticket covers every lane command, and needs none. At first each command voided all outstanding tickets of its topic. Forty splits at once then kept asking again, and `GreedyOwnerTest` failed. Now they run in the order of their tickets. At first they recorded no outcome, which [brought back an old bug](bugs/done-skip-is-refused.md).
 
 ## Every operation
 

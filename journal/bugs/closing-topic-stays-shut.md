@@ -1,6 +1,6 @@
 # closing-topic-stays-shut
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester (a model)
 
@@ -20,8 +20,12 @@ A log that has adopted the topic as closing refuses writes until it adopts a lat
 
 ## Fix
 
-None yet. A group's delete drops no message from the topic, so it may not need to close it. A log could also reopen by itself, in a commit, as long as it has not given its last word.
+A group's delete no longer closes its topic. Every log still says, during the command, that the group has read everything. A later message stays in the topic, just as it would have after waiting. A topic's own delete can [still block](closing-topic-waits-for-the-controller.md).
+
+## Cost
+
+None.
 
 ## Test
 
-`testing/repro/record/closing-topic-stays-shut`.
+`GuardedDeleteTest.whatIsUnreadInASealedLaneIsKeptUntilItIsRead`.

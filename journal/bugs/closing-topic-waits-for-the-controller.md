@@ -8,7 +8,7 @@
 
 If the controller loses its majority in the middle of a delete without `--force`, that topic's writes wait until it is back.
 
-The promise is that no write waits for the controller. The fix of [delete-check-races](delete-check-races.md) caused this. A failover of the controller's leader does not show it.
+The promise is that no write waits for the controller. The fix of [delete-check-races](delete-check-races.md) caused this. A failover of the controller's leader does not show it. A log that is cut off from the controller just then waits in the same way.
 
 ## Cause
 

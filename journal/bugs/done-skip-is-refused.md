@@ -1,6 +1,6 @@
 # done-skip-is-refused
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -18,8 +18,12 @@ This is [refused-skip](refused-skip.md) again, brought back by 8498727c. It show
 
 ## Fix
 
-None yet. `isOutcomeOfCommand` should be false for a `LaneCommand`. Released clients have the same code, so for them the node must record the outcome, or name the doubt itself.
+The lane's leader keeps the outcome of its last 4,096 tickets, and gives a duplicate the first. If it cannot know whether a skip, dead-letter or release has run, it answers `EXPIRED`, which every client reports with its doubt.
+
+## Cost
+
+One of those three that a failover interrupts fails, and says that it may have been carried out. It used to be tried again.
 
 ## Test
 
-`testing/repro/record/done-skip-is-refused`.
+`RefusedSkipIT`, and `ReleaseTest.aReleaseWhoseAnswerIsLostRunsOnceAndSaysSo`.

@@ -1,6 +1,6 @@
 # release-runs-twice
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -18,8 +18,12 @@ It showed in 2 runs of 2 at e6ee4ec8, and not when the answer arrives. It also s
 
 ## Fix
 
-None yet. A release could name the parking that it saw, or the log could record each ticket's outcome. The second would also mend [done-skip-is-refused](done-skip-is-refused.md).
+The lane's leader keeps the outcome of its last 4,096 tickets, and gives a duplicate the first. If it cannot know whether a skip, dead-letter or release has run, it answers `EXPIRED`, which every client reports with its doubt.
+
+## Cost
+
+One of those three that a failover interrupts fails, and says that it may have been carried out. It used to be tried again.
 
 ## Test
 
-`testing/repro/record/release-runs-twice`.
+`ReleaseTest.aReleaseWhoseAnswerIsLostRunsOnceAndSaysSo`.
