@@ -119,8 +119,13 @@ final class Load implements AutoCloseable {
     workers.forEach(Worker::close);
     assertThat(failures).isEmpty();
 
+    ClusterView view = admin.cluster();
+    int topic = view.topic(TOPIC).orElseThrow().id();
     List<LaneInfo> lanes =
-        admin.cluster().lanes().stream().sorted(Comparator.comparingInt(LaneInfo::epoch)).toList();
+        view.lanes().stream()
+            .filter(it -> it.topic() == topic)
+            .sorted(Comparator.comparingInt(LaneInfo::epoch))
+            .toList();
     List<Delivery> stored = new ArrayList<>();
     for (LaneInfo lane : lanes) {
       for (Page page = admin.readLane(lane.id(), lane.range(), 0);

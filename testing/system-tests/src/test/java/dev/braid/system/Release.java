@@ -18,11 +18,21 @@ import java.util.concurrent.TimeUnit;
 final class Release {
   /** How a command ended. */
   record Ended(int status, String out, String err) {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
     JsonNode json() {
+      return parse(out);
+    }
+
+    List<JsonNode> jsonLines() {
+      return out.lines().map(Ended::parse).toList();
+    }
+
+    private static JsonNode parse(String text) {
       try {
-        return new ObjectMapper().readTree(out);
+        return JSON.readTree(text);
       } catch (IOException e) {
-        throw new AssertionError(out, e);
+        throw new AssertionError(text, e);
       }
     }
   }

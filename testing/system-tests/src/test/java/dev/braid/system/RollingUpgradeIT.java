@@ -88,7 +88,7 @@ class RollingUpgradeIT {
     roll(2, THIS_RELEASE, this::assertThatNothingNewIsUsedEarly);
     roll(3, next.jvmFlags(), () -> {});
     roll(2, next.jvmFlags(), () -> braid(1, THIS_RELEASE, "cluster upgrade --timeout 4s"));
-    assertFormat(Format.CURRENT);
+    cluster.awaitFormat(Format.CURRENT);
     assertThat(filesWithTheNote()).isEmpty();
     assertThat(braid(0, next.jvmFlags(), "topic list --timeout 90s")).contains(Load.TOPIC);
 
@@ -96,7 +96,7 @@ class RollingUpgradeIT {
         () ->
             assertThat(braid(0, THIS_RELEASE, "cluster upgrade"))
                 .contains("in format " + NextRelease.FORMAT));
-    assertFormat(NextRelease.FORMAT);
+    cluster.awaitFormat(NextRelease.FORMAT);
     splitAndMerge();
     Wait.until(() -> assertThat(filesWithTheNote()).contains("/directory", "/checkpoint", ".log"));
     assertThat(braid(0, next.jvmFlags(NextRelease.TOO_EARLY), "topic list --timeout 90s"))
@@ -121,7 +121,7 @@ class RollingUpgradeIT {
   @Test
   void aNewClusterStartsInItsNewestFormat() {
     cluster.start(1, Launch.DEFAULT.withJvmFlags(_ -> next.jvmFlags()));
-    assertFormat(NextRelease.FORMAT);
+    cluster.awaitFormat(NextRelease.FORMAT);
     Wait.until(
         () -> assertThat(braid(2, THIS_RELEASE, "node can-stop 2")).contains("there is no node 2"));
   }
@@ -167,15 +167,6 @@ class RollingUpgradeIT {
     } catch (BraidException refused) {
       return refused.getMessage();
     }
-  }
-
-  private void assertFormat(int format) {
-    Wait.until(
-        () ->
-            assertThat(cluster.admin.inspect(cluster.admin.cluster()))
-                .map(it -> it.version().format())
-                .hasSameSizeAs(cluster.processes.nodes())
-                .containsOnly(format));
   }
 
   private void assertThatNothingNewIsUsedEarly() {

@@ -94,6 +94,15 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
     return Snapshot.take(admin);
   }
 
+  void awaitFormat(int format) {
+    Wait.until(
+        () ->
+            assertThat(admin.inspect(admin.cluster()))
+                .map(it -> it.version().format())
+                .hasSameSizeAs(processes.nodes())
+                .containsOnly(format));
+  }
+
   void awaitHealthy() {
     Wait.until(
         () -> {
