@@ -1,24 +1,25 @@
 # export-trusts-an-old-folder
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-Wrong answer. N70, O17.
-- Trigger: an export of one node's snapshot, and the folder of a node that stopped early.
-- Effect: "Exported 2,000 messages. None is missing", status 0, of 3,000.
-- Runs: 2 of 2. Control: that node's own folder, 3,000.
-- Cause: `LogCopies.java:73-76` takes any two of three for proof, which a restarting node does not.
-- Fix: status 3, unless all three are given or the operator vouches.
+An export was given one node's snapshot, and the folder of a node that had stopped early. It wrote 2,000 messages of 3,000, said "None is missing", and ended with 0, in two runs of two. That breaks N70 and O17.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+`LogCopies` took any two replicas of three for proof. Nothing in a folder shows that it is an old copy.
 
 ## Fix
 
-None has been tried yet.
+Without the third replica, each open lane is unproven, and the status is 3. `--vouch` gives the operator's word that no folder is old.
+
+## Cost
+
+A script that exports two folders must add that flag. Old copies of both replicas that saved a message still pass for intact, since they look like a cluster that stopped earlier.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/suspects/export-trusts-an-old-folder).
+`ExportTest.anOldCopyBesideANodeThatStoppedEarlyProvesNothing` and `ExportIT`; and [its script](../../testing/repro/suspects/export-trusts-an-old-folder).

@@ -1,23 +1,25 @@
 # restore-takes-an-earlier-id
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Trigger:** folders that ran under ID A are restored and run under B. `cluster restore --id A` follows.
-- **Effect:** it ends with 0. A worker from before the first restore is served again, and got 1,000 of 1,000 later messages. None was skipped. 2 runs of 2.
-- **Control:** without `--id`, that worker gets none.
-- **Cause:** `hasRunAs` knows only the last ID (`RestoredFolder.java:31`), and the founding's is let through (`DeclaredRestore.java:41`).
-- **Fix to try:** always refuse the founding's ID, and keep earlier IDs in `node/cluster`.
+Folders that had run under the ID A were restored, and ran under B. `cluster restore --id A` then ended with 0, and a worker from before the first restore was served again, in two runs of two.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+A folder knew only its last ID, and the founding's was let through.
 
 ## Fix
 
-None has been tried yet.
+The command lists each ID that a folder leaves in `node/former-clusters`. It refuses those, and the founding's.
+
+## Cost
+
+One small file, which no node reads. A folder cannot know an ID that was taken after its backup, nor one other than the founding's that it left under an earlier release.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/operator/restore-takes-an-earlier-id).
+`RestoredClusterIT`; and [its script](../../testing/repro/operator/restore-takes-an-earlier-id).

@@ -62,6 +62,8 @@ sort -nu "$work/new" | cmp - <(seq 1 1000 && seq 10001 11000) || broken "the gro
 stop 1 KILL
 new_id --id "$id" "$work/backup/2" >/dev/null
 refuses 'has run under' --id "$id" "$work/1"
+founding=$("$braid" cluster restore --id "$id" "$work/backup/2" | grep -oP 'leaves? cluster \K\d+')
+refuses 'has run under' --id "$founding" "$work/1"
 next=$(new_id "$work/1" "$work/backup/2") || broken "no second ID"
 [[ $next != "$id" ]] || broken "the second restore kept the ID"
 say "the group got the backup's messages and the new ones, and no others"

@@ -53,6 +53,7 @@ class ExportTest {
   private final List<Delivery> exported = new ArrayList<>();
   private SimCluster cluster;
   private boolean salvages;
+  private boolean vouches = true;
   private World world;
   private SimProducer producer;
 
@@ -107,6 +108,23 @@ class ExportTest {
     assertThat(ofOne.unproven()).singleElement().asString().contains("offsets from 1000 on");
     assertThat(export(nodes(0, 0)).unproven()).as("of one disk twice").hasSize(1);
     assertThat(lacks(export(nodes(0, 1)))).isEmpty();
+  }
+
+  @Test
+  void anOldCopyBesideANodeThatStoppedEarlyProvesNothing() {
+    start(World.scripted(), 3, 1, FIXED);
+    send(100);
+    world.runFor(SECOND);
+    SimDisk.Backup old = backUp().getFirst();
+    nodes(2).getFirst().machine().losePower();
+    send(100);
+    stop();
+    diskOf(nodes(0).getFirst()).restore(old);
+    vouches = false;
+
+    assertThat(export(nodes(0, 2)).unproven()).singleElement().asString().contains("from 100 on");
+    assertThat(lacks(export(cluster.nodes()))).isEmpty();
+    assertThatAllAreGiven();
   }
 
   @Test
@@ -347,7 +365,10 @@ class ExportTest {
   private Findings export(List<SimNode> nodes) {
     exported.clear();
     return Export.run(
-        nodes.stream().map(ExportTest::folderOf).toList(), TOPIC, salvages, exported::add);
+        nodes.stream().map(ExportTest::folderOf).toList(),
+        TOPIC,
+        new Export.Options(salvages, vouches),
+        exported::add);
   }
 
   private static StoppedFolder folderOf(SimNode node) {

@@ -56,7 +56,8 @@ class ExportIT {
 
     assertThat(one.status()).as(one.err()).isEqualTo(3);
     assertThat(bySubKey(one.out(), STORED)).isEqualTo(bySubKey(live, STORED));
-    assertThat(braid.text("node export pay a1 a2 a1")).isEqualTo(one.out());
+    assertThat(braid.text("node export pay a1 a2 a1 --vouch")).isEqualTo(one.out());
+    assertThat(braid.run("node export pay a1 a2", "").status()).isEqualTo(3);
     assertThat(filesOf(folder.resolve("a1"))).isEqualTo(before);
     cluster.admin.createTopic("copy", 5, TopicSettings.DEFAULT);
     braid.succeed(online("produce copy --json"), one.out());
@@ -80,8 +81,12 @@ class ExportIT {
     copyAll("b");
 
     assertThat(braid.fail(1, "node export pay a1 b2", "")).contains("not of one history");
-    assertThat(braid.text("node export pay a1 a2")).contains("\"n\":\"199\"").hasLineCount(200);
-    assertThat(braid.text("node export pay b1 b2")).contains("\"n\":\"299\"").hasLineCount(200);
+    assertThat(braid.text("node export pay a1 a2 --vouch"))
+        .contains("\"n\":\"199\"")
+        .hasLineCount(200);
+    assertThat(braid.text("node export pay b1 b2 --vouch"))
+        .contains("\"n\":\"299\"")
+        .hasLineCount(200);
   }
 
   private void produce(int first) {

@@ -85,7 +85,7 @@ class OldFoldersIT {
 
     FolderExport.Report report =
         FolderExport.run(
-            data, TOPIC, false, it -> given.add(SampleFolders.describe("payments/new", it)));
+            data, TOPIC, false, false, it -> given.add(SampleFolders.describe("payments/new", it)));
 
     assertThat(report.missing()).isEmpty();
     assertThat(report.unproven()).isEmpty();

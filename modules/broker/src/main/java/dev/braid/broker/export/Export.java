@@ -27,10 +27,18 @@ import java.util.function.Consumer;
  * folders have heard of is given whole, shown to have expired, or named in the {@link Findings}.
  */
 public final class Export {
+  /**
+   * What the operator has asked for.
+   *
+   * @param salvages whether each lane is followed by the appends that damage has cut off from it
+   * @param vouches whether each folder is known to be its node's last, and no earlier copy
+   */
+  public record Options(boolean salvages, boolean vouches) {}
+
   private final Findings findings = new Findings();
   private final Holdings holdings;
   private final TopicInfo topic;
-  private final boolean salvages;
+  private final Options options;
   private final Consumer<Delivery> out;
   private final Map<Integer, LogCopies> logs = new TreeMap<>();
 
@@ -43,8 +51,8 @@ public final class Export {
   private final List<Range> ends = new ArrayList<>();
 
   private Export(
-      List<StoppedFolder> folders, String name, boolean salvages, Consumer<Delivery> out) {
-    this.salvages = salvages;
+      List<StoppedFolder> folders, String name, Options options, Consumer<Delivery> out) {
+    this.options = options;
     this.holdings = new Holdings(folders, findings);
     this.topic = holdings.topic(name);
     this.out = out;
@@ -57,12 +65,10 @@ public final class Export {
   /**
    * Throws {@link IllegalArgumentException}, before it gives any message, if the folders know of no
    * such topic or are not of one history.
-   *
-   * @param salvages whether each lane is followed by the appends that damage has cut off from it
    */
   public static Findings run(
-      List<StoppedFolder> folders, String topic, boolean salvages, Consumer<Delivery> out) {
-    Export export = new Export(folders, topic, salvages, out);
+      List<StoppedFolder> folders, String topic, Options options, Consumer<Delivery> out) {
+    Export export = new Export(folders, topic, options, out);
     export.gatherLanes();
     export.checkParents();
     export.lanes.values().stream().sorted(LaneInfo.PARENTS_FIRST).forEach(export::give);
@@ -108,9 +114,13 @@ public final class Export {
       long end = logOf(id).map(it -> copy(it, id, 0, OPEN)).orElse(0L);
       if (parents.contains(id) || !hasEveryCommit(lane.log())) {
         findings.miss(Findings.of(id, end, OPEN, lackOf(id)));
+      } else {
+        doubtOldCopies(id, end);
       }
     }
-    logOf(id).filter(it -> salvages && !it.hasEveryCommit()).ifPresent(it -> salvage(it, id));
+    logOf(id)
+        .filter(it -> options.salvages && !it.hasEveryCommit())
+        .ifPresent(it -> salvage(it, id));
   }
 
   /** Damage can pass for a log's end, but not if a child shows a lane that the folders lack. */
@@ -154,6 +164,16 @@ public final class Export {
       findings.miss(Findings.of(id, end, OPEN, lackOf(id)));
     } else if (mayGoOn) {
       findings.doubt(Findings.of(id, end, OPEN, log.describeDoubt() + describeLog(id)));
+    } else if (!lane.committed().sealed()) {
+      doubtOldCopies(id, end);
+    }
+  }
+
+  /** An old copy passes for intact, unless the replica that saved the rest with it is here. */
+  private void doubtOldCopies(long lane, long end) {
+    if (!options.vouches && !logs.get(Ids.logOf(lane)).hasEveryVoter()) {
+      String why = "if a folder is an old copy, another replica may have more of ";
+      findings.doubt(Findings.of(lane, end, OPEN, why + describeLog(lane)));
     }
   }
 

@@ -69,6 +69,10 @@ final class LogCopies {
     return latest.hasState && latest.views.stream().allMatch(this::meetsEveryMajority);
   }
 
+  boolean hasEveryVoter() {
+    return latest.views.stream().allMatch(it -> votersOf(it, _ -> true) == it.voters().size());
+  }
+
   /** An end that may hide damage counts only beside all other voters, one of them sound. */
   private boolean meetsEveryMajority(Members view) {
     int voters = Math.max(1, view.voters().size());

@@ -45,11 +45,17 @@ final class ExportCommand implements Callable<Integer> {
               + " saved.")
   boolean salvage;
 
+  @Option(
+      names = "--vouch",
+      description =
+          "Says that each folder is as its node last left it, so two replicas prove a log.")
+  boolean vouch;
+
   @Override
   public Integer call() throws IOException {
     StandardOutput output = new StandardOutput();
     MessageLines out = new MessageLines(output, true);
-    FolderExport.Report report = FolderExport.run(folders, topic, salvage, out::write);
+    FolderExport.Report report = FolderExport.run(folders, topic, salvage, vouch, out::write);
     output.handOver();
     report.notes().forEach(it -> System.err.println("note: " + it));
     report.unproven().forEach(it -> System.err.println("unproven: " + it));

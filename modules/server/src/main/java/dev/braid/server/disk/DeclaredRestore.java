@@ -41,7 +41,7 @@ public record DeclaredRestore(List<Integer> nodes, long formerId, long id) {
     if (id != founding && !RestoredIds.isOf(founding, id)) {
       throw new IllegalArgumentException("the ID " + id + " is mistyped, or is of another cluster");
     }
-    if (all.stream().anyMatch(it -> it.hasRunAs(id) && !it.isPending())) {
+    if (all.stream().anyMatch(it -> it.hasLeft(id) || (it.hasRunAs(id) && !it.isPending()))) {
       throw new IllegalArgumentException(
           "a folder has run under the ID "
               + id

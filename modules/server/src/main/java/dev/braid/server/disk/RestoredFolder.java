@@ -2,6 +2,8 @@ package dev.braid.server.disk;
 
 import dev.braid.broker.node.ClusterIdFile;
 import dev.braid.broker.node.SavedMetadata;
+import dev.braid.log.store.SmallFile;
+import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.port.Folder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,9 +16,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A stopped node's data folder, locked while it is given the ID of a restored cluster. */
 final class RestoredFolder implements AutoCloseable {
+  /** The IDs that it has been restored from. Only this command reads them. */
+  private static final String FORMER_FILE = "former-clusters";
+
+  private static final Codec<Former> FORMER = Codec.of(Former.class);
+
+  private record Former(List<Long> ids) {}
+
   private final Path path;
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final FileDisk disk;
@@ -28,7 +38,11 @@ final class RestoredFolder implements AutoCloseable {
    * @param running the ID under which the node last ran
    * @param declared the ID under which it will next start, or 0 if no restore has been declared
    */
-  record Identity(int node, long founding, long running, long declared) {
+  record Identity(int node, long founding, long running, long declared, List<Long> former) {
+    boolean hasLeft(long id) {
+      return running != id && (founding == id || former.contains(id));
+    }
+
     boolean hasRunAs(long id) {
       return running == id;
     }
@@ -63,7 +77,8 @@ final class RestoredFolder implements AutoCloseable {
                     it.owner(),
                     it.image().founding().clusterId(),
                     it.image().view().clusterId(),
-                    declared))
+                    declared,
+                    former()))
         .filter(it -> it.founding != 0)
         .orElseThrow(
             () ->
@@ -73,8 +88,22 @@ final class RestoredFolder implements AutoCloseable {
                         + " again, or start that node on an empty folder"));
   }
 
+  private List<Long> former() {
+    Optional<Former> former =
+        await(
+            done ->
+                folder.read(
+                    files -> SmallFile.read(files, FORMER_FILE, it -> SmallFile.decode(FORMER, it)),
+                    done));
+    return former.map(Former::ids).orElse(List.of());
+  }
+
   /** Returns once the ID is durable. */
   void declare(long id) throws IOException {
+    List<Long> ids =
+        Stream.concat(former().stream(), Stream.of(identity().running)).distinct().toList();
+    SmallFile.discardDraft(folder, FORMER_FILE);
+    SmallFile.replace(folder, FORMER_FILE, SmallFile.encode(FORMER, new Former(ids)));
     new ClusterIdFile(id).write(folder);
     var _ = await(done -> folder.sync(() -> done.accept(id)));
     giveFilesToOwner();
@@ -86,6 +115,7 @@ final class RestoredFolder implements AutoCloseable {
     UserPrincipal owner = Files.getOwner(parent);
     List<Path> written = new ArrayList<>(List.of(path.resolve(DataFolder.LOCK)));
     ClusterIdFile.FILES.forEach(name -> written.add(parent.resolve(name)));
+    written.add(parent.resolve(FORMER_FILE));
     for (Path file : written) {
       var view =
           Files.getFileAttributeView(file, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS);

@@ -23,7 +23,8 @@ public final class FolderExport {
 
   private FolderExport() {}
 
-  public static Report run(List<Path> paths, String topic, boolean salvages, Consumer<Delivery> out)
+  public static Report run(
+      List<Path> paths, String topic, boolean salvages, boolean vouches, Consumer<Delivery> out)
       throws IOException {
     List<FileChannel> locks = new ArrayList<>();
     try {
@@ -35,7 +36,11 @@ public final class FolderExport {
         }
       }
       Findings found =
-          Export.run(paths.stream().map(FolderExport::open).toList(), topic, salvages, out);
+          Export.run(
+              paths.stream().map(FolderExport::open).toList(),
+              topic,
+              new Export.Options(salvages, vouches),
+              out);
       return new Report(found.missing(), found.unproven(), found.notes());
     } finally {
       for (FileChannel lock : locks) {
