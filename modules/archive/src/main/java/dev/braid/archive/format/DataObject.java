@@ -8,6 +8,7 @@ import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.SlicePages;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,10 @@ public record DataObject(
         if (next == 0 || all.get(next).compareTo(all.get(next - 1)) != 0) {
           out.varint(item.lane()).varint(item.offset()).varint(item.logTimeMillis());
           out.varint(item.record().length).raw(item.record(), 0, item.record().length);
+        } else if (!Arrays.equals(item.record(), all.get(next - 1).item.record())) {
+          throw new ArchiveException(
+              "the cluster has gone back, and replaced a message that was being copied: start the"
+                  + " copier again");
         }
       }
       file.add(first, all.get(next - 1).position, out.finish());
@@ -116,10 +121,10 @@ public record DataObject(
     return items;
   }
 
-  private static boolean isIn(List<Span> spans, Page.Item item) {
+  public static boolean isIn(List<Span> spans, Page.Item item) {
     long position = positionOf(item);
     for (Span span : spans) {
-      if (span.contains(position, item.offset())) {
+      if (span.lane() == item.lane() && span.contains(position, item.offset())) {
         return true;
       }
     }

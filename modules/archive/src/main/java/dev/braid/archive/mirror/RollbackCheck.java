@@ -3,11 +3,13 @@ package dev.braid.archive.mirror;
 import dev.braid.archive.write.Fingerprint;
 import dev.braid.archive.write.Tails;
 import dev.braid.client.Admin;
+import dev.braid.client.BraidException;
 import dev.braid.history.Offsets;
 import dev.braid.protocol.model.LaneState;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.SlicePages;
+import dev.braid.protocol.model.StandbyWrite;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -84,7 +86,11 @@ final class RollbackCheck {
     batch.forEach(this::requireTrueRepeats);
     // A log applies these in order, so it has no message that is later than its fingerprints.
     var packed = runs.stream().map(it -> it.last().packed(it.part().range()));
-    writer.copy(Stream.concat(packed, batch.stream()).toList());
+    try {
+      writer.copy(Stream.concat(packed, batch.stream()).toList());
+    } catch (BraidException e) {
+      throw e.getMessage().contains(StandbyWrite.Copy.OF_ANOTHER_HISTORY) ? recorded() : e;
+    }
     if (System.nanoTime() - copiedAt > AWAY.toNanos()) {
       // The batch may be from before a rollback, and have landed after a successor's check.
       verify(runs.stream().map(Tails.Run::last));

@@ -35,7 +35,12 @@ final class StandbyWriter {
   private static final Set<Problem.Code> MAY_PASS =
       EnumSet.of(Problem.Code.OVERTAKEN, Problem.Code.UNAVAILABLE, Problem.Code.UNKNOWN_TOPIC);
 
+  private static final Duration ASK_FORMAT_AGAIN = Duration.ofSeconds(5);
+
   private SiteTopic standby;
+
+  /** Until then, the standby is taken to be in a format that has no stamps. */
+  private volatile long unstampedUntil = System.nanoTime();
 
   StandbyWriter(SiteTopic standby) {
     this.standby = standby;
@@ -119,7 +124,8 @@ final class StandbyWriter {
                 from,
                 rest.isEmpty() ? part.to() : rest.getFirst().offset(),
                 some.stream().map(Page.Item::offset).toList(),
-                some.stream().map(it -> ByteSlice.of(it.record())).toList()));
+                some.stream().map(it -> ByteSlice.of(it.record())).toList(),
+                part.history()));
       }
     }
     return copies;
@@ -129,7 +135,7 @@ final class StandbyWriter {
     try {
       for (var rest = ofOneLog; !rest.isEmpty(); ) {
         var some = Calls.fitting(rest, StandbyWrite::bytes, COPIES_PER_CALL);
-        standby.write(List.copyOf(some));
+        writeInItsFormat(some);
         rest = rest.subList(some.size(), rest.size());
       }
       return Optional.empty();
@@ -139,6 +145,21 @@ final class StandbyWriter {
       }
       return Optional.of(e);
     }
+  }
+
+  private void writeInItsFormat(List<StandbyWrite.Copy> copies) {
+    if (System.nanoTime() - unstampedUntil >= 0) {
+      try {
+        standby.write(List.copyOf(copies));
+        return;
+      } catch (BraidException e) {
+        if (e.code() != Problem.Code.UNSUPPORTED_VERSION) {
+          throw e;
+        }
+        unstampedUntil = System.nanoTime() + ASK_FORMAT_AGAIN.toNanos();
+      }
+    }
+    standby.write(copies.stream().<StandbyWrite>map(StandbyWrite.Copy::unstamped).toList());
   }
 
   /** A log may have yet to hear of a seal, or of a topic's name. */

@@ -6,14 +6,17 @@ import dev.braid.archive.format.DataObject;
 import dev.braid.archive.format.Manifest;
 import dev.braid.history.Offsets;
 import dev.braid.history.Span;
+import dev.braid.protocol.model.Era;
+import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;
-import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Checks that what a manifest leaves out as repeated is in the archive, and not just its offset.
@@ -39,42 +42,50 @@ final class Repeats {
             + " has. Keep it for reading those, and start a new archive in another place");
   }
 
-  /** Two histories of a lane differ from some offset on, so its last repeat speaks for the rest. */
+  /** Each of a lane's ranges may have been archived from another history, so it checks them all. */
   void require(DataObject repeated) {
-    Map<Long, Page.Item> latest = new HashMap<>();
-    for (Page.Item item : repeated.read(archive)) {
-      latest.merge(item.lane(), item, (a, b) -> a.offset() > b.offset() ? a : b);
-    }
-    for (Page.Item item : latest.values()) {
-      if (objectOf(item).isEmpty()) {
-        long first =
-            archive.firstManifest(last.number(), it -> Offsets.of(it.archived()).hasPassed(item));
-        known.addAll(archive.manifest(Math.min(first, last.number()), last).objects());
+    List<Page.Item> rest = new ArrayList<>(repeated.read(archive));
+    while (!rest.isEmpty()) {
+      Page.Item item = Collections.max(rest, Comparator.comparingLong(Page.Item::logTimeMillis));
+      Optional<DataObject> object = objectOf(item).or(() -> search(item));
+      if (object.isEmpty()) {
+        long expiredMillis = archive.expired().newestMillis();
+        if (!rest.removeIf(it -> Era.timeOfDay(it.logTimeMillis()) <= expiredMillis)) {
+          throw rolledBack(archive);
+        }
+        continue;
       }
-      // There is none if it has expired.
-      if (objectOf(item).filter(it -> !has(it, item)).isPresent()) {
+      var byLane = object.get().spans().stream().collect(Collectors.groupingBy(Span::lane));
+      var inIt =
+          rest.stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      it -> DataObject.isIn(byLane.getOrDefault(it.lane(), List.of()), it)));
+      Set<Stored> stored =
+          object.get().read(archive).stream().map(Stored::of).collect(Collectors.toSet());
+      if (!inIt.get(true).stream().map(Stored::of).allMatch(stored::contains)) {
         throw rolledBack(archive);
       }
+      rest = new ArrayList<>(inIt.get(false));
     }
   }
 
-  private boolean has(DataObject object, Page.Item item) {
-    return object.read(archive).stream()
-        .map(Fingerprint::of)
-        .anyMatch(Fingerprint.of(item)::equals);
+  private record Stored(long lane, long offset, MessageId id) {
+    static Stored of(Page.Item it) {
+      return new Stored(it.lane(), it.offset(), Records.id(it.record(), 0, it.record().length));
+    }
   }
 
-  /** The one that covers the message's place, with only that counting. */
+  /** There is none if it has expired. */
+  private Optional<DataObject> search(Page.Item item) {
+    long first =
+        archive.firstManifest(last.number(), it -> Offsets.of(it.archived()).hasPassed(item));
+    known.addAll(archive.manifest(Math.min(first, last.number()), last).objects());
+    return objectOf(item);
+  }
+
+  /** The one that covers the message's place. */
   private Optional<DataObject> objectOf(Page.Item item) {
-    long position = Records.position(item.record(), 0, item.record().length);
-    Span place = new Span(item.lane(), Range.only(position), item.offset(), item.offset() + 1);
-    return known.stream()
-        .filter(
-            object ->
-                object.spans().stream()
-                    .anyMatch(
-                        it -> it.lane() == item.lane() && it.contains(position, item.offset())))
-        .findFirst()
-        .map(it -> it.withSpans(List.of(place)));
+    return known.stream().filter(it -> DataObject.isIn(it.spans(), item)).findFirst();
   }
 }

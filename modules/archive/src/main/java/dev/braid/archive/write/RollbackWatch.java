@@ -39,7 +39,7 @@ final class RollbackWatch {
           admin.cachedCluster().lanes().stream().map(LaneInfo::id).collect(Collectors.toSet());
       doubted.removeIf(it -> !lanes.contains(it.lane()));
       round.addAll(doubted);
-      tails.all().stream().filter(it -> lanes.contains(it.lane())).forEach(round::add);
+      tails.unstamped().stream().filter(it -> lanes.contains(it.lane())).forEach(round::add);
     }
     return finds(
         Stream.generate(round::poll).limit(CHECKS_PER_TURN).filter(Objects::nonNull).toList(),

@@ -1,5 +1,7 @@
 package dev.braid.archive.write;
 
+import dev.braid.protocol.model.HistoryStamp;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.SlicePages;
@@ -10,8 +12,9 @@ import java.util.Optional;
 import java.util.SequencedMap;
 
 /**
- * The last message of each of a copier's slices. A copier that runs through a rollback may go on
- * from its own offsets, in another history, and this finds the places where it can have done so.
+ * The last message of each of a copier's slices. In format 4, a copier that runs through a rollback
+ * may go on from its own offsets, in another history, and this finds the places where it can have
+ * done so.
  */
 public final class Tails {
   /** No node restarts, and no log elects it, between two messages that are stamped so close. */
@@ -30,13 +33,13 @@ public final class Tails {
 
   private record Slice(long lane, Range range) {}
 
-  private record Tail(long to, Fingerprint last, long logTimeMillis) {}
+  private record Tail(long to, Fingerprint last, long logTimeMillis, boolean stamped) {}
 
   /** The longest unused is first. */
   private final SequencedMap<Slice, Tail> tails = new LinkedHashMap<>();
 
-  synchronized List<Fingerprint> all() {
-    return tails.values().stream().map(Tail::last).toList();
+  synchronized List<Fingerprint> unstamped() {
+    return tails.values().stream().filter(it -> !it.stamped).map(Tail::last).toList();
   }
 
   /** It must be given every batch, in order. */
@@ -48,19 +51,22 @@ public final class Tails {
     Slice slice = new Slice(part.lane(), part.range());
     Tail tail = tails.get(slice);
     boolean follows = tail != null && tail.to == part.from();
+    // A worker joins no page of another history to a stamped one, so its pauses prove nothing.
+    boolean stamped = part.pages().stream().allMatch(Tails::isStamped);
+    boolean joined = follows && stamped && tail.stamped;
     List<Page.Item> items = new ArrayList<>();
     part.forEach(items::add);
     if (items.isEmpty()) {
       if (follows) {
-        remember(slice, new Tail(part.to(), tail.last, tail.logTimeMillis));
+        remember(slice, new Tail(part.to(), tail.last, tail.logTimeMillis, joined));
       }
       return Optional.empty();
     }
     List<Fingerprint> beforePauses = new ArrayList<>();
-    if (tail != null && (!follows || isPause(tail.logTimeMillis, items.getFirst()))) {
+    if (tail != null && !joined && (!follows || isPause(tail.logTimeMillis, items.getFirst()))) {
       beforePauses.add(tail.last);
     }
-    for (int i = 1; i < items.size(); i++) {
+    for (int i = 1; !stamped && i < items.size(); i++) {
       Page.Item before = items.get(i - 1);
       Page.Item next = items.get(i);
       if (isPause(before.logTimeMillis(), next)
@@ -70,7 +76,7 @@ public final class Tails {
       }
     }
     Fingerprint last = Fingerprint.of(items.getLast());
-    remember(slice, new Tail(part.to(), last, items.getLast().logTimeMillis()));
+    remember(slice, new Tail(part.to(), last, items.getLast().logTimeMillis(), stamped));
     return Optional.of(new Run(part, !follows || !beforePauses.isEmpty(), beforePauses, last));
   }
 
@@ -79,6 +85,10 @@ public final class Tails {
     if (tails.size() > MOST_SLICES) {
       tails.pollFirstEntry();
     }
+  }
+
+  private static boolean isStamped(Page page) {
+    return HistoryStamps.at(page.history(), Math.max(0, page.from() - 1)) != HistoryStamp.UNKNOWN;
   }
 
   private static boolean isPause(long sinceMillis, Page.Item next) {

@@ -9,6 +9,7 @@ import dev.braid.broker.load.Meter;
 import dev.braid.broker.load.Meters;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.StandbyWrite;
@@ -109,6 +110,7 @@ public final class StandbyIntake {
           Result.Failed.of(
               Problem.Code.INVALID,
               "the standby lacks earlier messages: delete it, and start the mirror again");
+      case OTHER_HISTORY -> Imports.invalid(StandbyWrite.Copy.OF_ANOTHER_HISTORY);
       case NO_SUCH_STANDBY ->
           Result.Failed.of(Problem.Code.UNKNOWN_TOPIC, "there is no such standby");
     };
@@ -177,6 +179,7 @@ public final class StandbyIntake {
     boolean sound =
         copy.source() > 0
             && copy.from() >= 0
+            && copy.history().size() <= 2 * HistoryStamps.MOST_ROWS
             && copy.from() < copy.to()
             && copy.offsets().size() == copy.records().size()
             && lane.contains(copy.range().start())

@@ -2,6 +2,7 @@ package dev.braid.broker.lane;
 
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.LaneState;
 import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.Range;
@@ -26,6 +27,8 @@ public final class StandbyLanes {
     NOT_WRITABLE,
     /** The messages before a copy are missing. */
     GAP,
+    /** The source has gone back, and used offsets again. */
+    OTHER_HISTORY,
     NO_SUCH_STANDBY;
 
     @SuppressWarnings("EnumOrdinal") // It never leaves the process.
@@ -102,6 +105,8 @@ public final class StandbyLanes {
       return Outcome.NOT_WRITABLE;
     } else if (copy.from() > 0 && (known == null || !known.covers(copy.from(), start, end))) {
       return Outcome.GAP;
+    } else if (known != null && known.marks().stream().anyMatch(it -> contradicts(copy, it))) {
+      return Outcome.OTHER_HISTORY;
     }
     List<ByteSlice> fresh = new ArrayList<>(copy.records().size());
     for (int i = 0; i < copy.records().size(); i++) {
@@ -114,9 +119,21 @@ public final class StandbyLanes {
       }
     }
     CopiedLanes.add(fresh, lanes, lane, entry, frame);
-    var marks = List.of(new Watermarks.Mark(start, end, copy.to(), 0));
+    var marks = List.of(new Watermarks.Mark(start, end, copy.to(), digestBefore(copy, copy.to())));
     table.merge(topic, copy.source(), new Watermarks(OWNER, 0, 0, 0, start, end, 0, marks));
     return Outcome.DONE;
+  }
+
+  /** Only a copy that reaches a mark can replace it, so no other history passes one unnoticed. */
+  private static boolean contradicts(StandbyWrite.Copy copy, Watermarks.Mark mark) {
+    boolean reaches = copy.from() <= mark.last() && mark.last() <= copy.to();
+    int digest = reaches ? digestBefore(copy, mark.last()) : 0;
+    return digest != 0 && mark.digest() != 0 && digest != mark.digest();
+  }
+
+  /** What a mark keeps of a history stamp; or 0. */
+  private static int digestBefore(StandbyWrite.Copy copy, long offset) {
+    return Long.hashCode(HistoryStamps.at(copy.history(), offset - 1));
   }
 
   private void raise(StandbyWrite.Followed followed) {

@@ -1,5 +1,6 @@
 package dev.braid.protocol.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -10,6 +11,19 @@ import java.util.function.Consumer;
  * @param pages in order. They may overlap, and begin before {@code from}
  */
 public record SlicePages(int group, long lane, Range range, long from, long to, List<Page> pages) {
+  /** The stamps of its offsets, and of the one before them. */
+  public List<HistoryStamp> history() {
+    List<HistoryStamp> rows = new ArrayList<>();
+    for (Page page : pages) {
+      for (HistoryStamp row : page.history()) {
+        if (rows.isEmpty() || row.offset() > rows.get(rows.size() - 1).offset()) {
+          rows.add(row);
+        }
+      }
+    }
+    return HistoryStamps.around(rows, from, to);
+  }
+
   /** Gives each message once, in order. */
   public void forEach(Consumer<Page.Item> action) {
     long next = from;

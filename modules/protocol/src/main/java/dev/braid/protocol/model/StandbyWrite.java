@@ -1,6 +1,7 @@
 package dev.braid.protocol.model;
 
 import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.codec.Tag;
 import java.util.List;
 
@@ -22,6 +23,7 @@ public sealed interface StandbyWrite {
    * those that the topic lacks.
    *
    * @param offsets each record's, in the source lane
+   * @param history the source's stamps. The copy is refused if earlier ones disagree with them
    */
   @Tag(1)
   record Copy(
@@ -31,8 +33,26 @@ public sealed interface StandbyWrite {
       long from,
       long to,
       List<Long> offsets,
-      List<ByteSlice> records)
-      implements StandbyWrite {}
+      List<ByteSlice> records,
+      @Since(5) List<HistoryStamp> history)
+      implements StandbyWrite {
+    public static final String OF_ANOTHER_HISTORY = "the standby has another history of that lane";
+
+    public Copy(
+        long lane,
+        long source,
+        Range range,
+        long from,
+        long to,
+        List<Long> offsets,
+        List<ByteSlice> records) {
+      this(lane, source, range, from, to, offsets, records, List.of());
+    }
+
+    public Copy unstamped() {
+      return new Copy(lane, source, range, from, to, offsets, records);
+    }
+  }
 
   /** Raises a group's progress. The slices cover the lane, in order. */
   @Tag(2)

@@ -6,6 +6,7 @@ import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
@@ -39,7 +40,7 @@ class StandbyTest {
 
   @Test
   void aLateCopyAddsNothingAfterSealsAndARestart() {
-    shop.admin.createTopic(STANDBY, 1, TopicSettings.DEFAULT.withSplitting(false));
+    createStandby(1, TopicSettings.DEFAULT.withSplitting(false));
     copy(0, 50);
     List<LaneInfo> children = shop.admin.split(lane().id(), 3);
     shop.run(1);
@@ -57,8 +58,32 @@ class StandbyTest {
   }
 
   @Test
+  void aCopyOfAnotherHistoryNeverPassesAFrozenCopiers() {
+    createStandby(1, TopicSettings.DEFAULT.withSplitting(false));
+    var lost = List.of(new HistoryStamp(0, 11), new HistoryStamp(10, 22));
+    var kept = List.of(new HistoryStamp(0, 11), new HistoryStamp(10, 33), new HistoryStamp(40, 44));
+    assertThat(write(stamped(0, 10, kept))).isEqualTo(new Result.Written());
+    assertThat(write(stamped(10, 30, lost))).isEqualTo(new Result.Written());
+    shop.admin.merge(shop.admin.split(lane().id(), 3));
+    shop.run(1);
+
+    for (long from : List.of(10L, 30L)) {
+      assertThat(Result.problemOf(write(stamped(from, 50, kept))).message())
+          .isEqualTo(StandbyWrite.Copy.OF_ANOTHER_HISTORY);
+    }
+    assertThat(write(stamped(5, 35, lost))).isEqualTo(new Result.Written());
+    assertThat(stored()).containsExactlyInAnyOrderElementsOf(numbers(0, 35));
+  }
+
+  private StandbyWrite.Copy stamped(long from, long to, List<HistoryStamp> history) {
+    StandbyWrite.Copy it = copyFor(lane(), from, to);
+    return new StandbyWrite.Copy(
+        it.lane(), SOURCE, it.range(), from, to, it.offsets(), it.records(), history);
+  }
+
+  @Test
   void aStandbySplitsByTheLoadOfItsBatches() {
-    shop.admin.createTopic(STANDBY, 1, TopicSettings.DEFAULT);
+    createStandby(1, TopicSettings.DEFAULT);
     long next = 0;
     for (; next < 2_000; next += 20) {
       copy(next, next + 20);
@@ -78,7 +103,7 @@ class StandbyTest {
 
   @Test
   void retentionWaitsUntilTheStandbyHasItsSourcesGroups() {
-    shop.admin.createTopic(STANDBY, 1, TopicSettings.DEFAULT.withRetention(Duration.ofMillis(1)));
+    createStandby(1, TopicSettings.DEFAULT.withRetention(Duration.ofMillis(1)));
     copy(0, 10);
     shop.run(30);
     assertThat(stored()).isEqualTo(numbers(0, 10));
@@ -89,7 +114,7 @@ class StandbyTest {
 
   @Test
   void onlyTheMirrorWritesToAStandbyAndOnlyUntilItIsPromoted() {
-    shop.admin.createTopic(STANDBY, 1, TopicSettings.DEFAULT);
+    createStandby(1, TopicSettings.DEFAULT);
     Sent early = shop.cluster.producer(STANDBY).send("shop", "order");
     shop.run(60);
     assertThat(early.isSaved()).isFalse();
@@ -112,7 +137,7 @@ class StandbyTest {
 
   @Test
   void aMalformedCopyIsRefused() {
-    shop.admin.createTopic(STANDBY, 2, TopicSettings.DEFAULT);
+    createStandby(2, TopicSettings.DEFAULT);
     long lane = lane().id();
     Range range = lane().range();
     List<ByteSlice> one = copyFor(lane(), 0, 50).records().subList(0, 1);
@@ -142,6 +167,12 @@ class StandbyTest {
     Traffic late = shop.everyone().burst(200);
     shop.run(10);
     assertThat(late.sends()).isNotEmpty().noneMatch(Sent::isSaved);
+  }
+
+  /** A log hears of a new topic just after the answer, and a real mirror retries until then. */
+  private void createStandby(int lanes, TopicSettings settings) {
+    shop.admin.createTopic(STANDBY, lanes, settings);
+    shop.admin.openLanes(STANDBY).forEach(it -> shop.admin.read(it.id()));
   }
 
   private Result setRole(String name, TopicRole role) {
