@@ -1,6 +1,6 @@
 # kafka-headers-reject-a-batch
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,15 @@
 - **Effect:** all 10,000 fail with `MSG_SIZE_TOO_LARGE`, within every stated limit. 2 of 2.
 - **Control:** 10 headers.
 - **Cause:** `BatchDecoder.java:90` charges 128 bytes for each header against `MAX_COST_BYTES`.
-- **Fix:** keep headers encoded, or at least state the limit.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+Each record is packed as soon as it is decoded, so a header is charged 16 bytes. The manual states the whole limit.
+
+## Cost
+
+A hostile batch can make the gateway decode eight times as many headers.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/gateways/kafka-headers-reject-a-batch).
+`SequencesIT.aDefaultBatchOfLibrdkafkaMayHaveManyHeaders`, and [its script](../../testing/repro/gateways/kafka-headers-reject-a-batch).

@@ -1,6 +1,6 @@
 # one-nodes-rules-fail-kafka-sends
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -21,8 +21,12 @@ By reading: a gateway's only seed is its own node. `Call.java:164` counts refusa
 
 ## Fix
 
-None yet. Count distinct nodes in `Call`, and let a gateway ask its peers. If they disagree, hang up, so that the client tries another node.
+`SecondOpinion` puts the same request to up to four other nodes. A denial is passed on only once three nodes, or a majority, have given it. Otherwise the port hangs up.
+
+## Cost
+
+A denial takes more calls, each with its audit line. A token that one node does not know still fails SASL there.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/connectors/one-nodes-rules-fail-kafka-sends).
+`StaleRulesIT`, and [its script](../../testing/repro/connectors/one-nodes-rules-fail-kafka-sends).

@@ -1,6 +1,6 @@
 # rejection-renumbers-another-topic
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -15,12 +15,14 @@
   **Kafka 4.4.0 stored none twice** in four tries with a cut connection. If the second topic had been written before, Braid stored none twice in four tries either.
 - **Control:** if that record fits, none is stored twice.
 
-The cause and the proposed fix come from reading a5a6928b.
-
 ## Fix
 
-None has been tried yet.
+A new epoch [is refused](kafka-delivery-timeout-repeats.md) while a stored batch is in doubt. So that the producer can usually go on, librdkafka is told to retry a rejected batch for a connection's first 2 s, in which it retries its other topics. Safety does not rest on that time.
+
+## Cost
+
+Such a rejection comes up to 2 s late.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/specs/rejection-renumbers-another-topic).
+`SequencesIT.librdkafkaMayRetryItsOtherTopicsBeforeARejection` and `aNewEpochIsRefusedWhileAStoredBatchIsUnanswered`; and [its script](../../testing/repro/specs/rejection-renumbers-another-topic).

@@ -27,7 +27,7 @@ Only a gap behind a batch that the connection has rejected is out of order. Afte
 ## What is left
 
 A client may also renumber batches that are in doubt by its own decision, after one delivery has timed out. [Python producers once stored 41 second copies](../kafka-port.md#an-independent-test) with such a timeout.
-Kafka stores those again too. To a broker they look like new records with equal contents, and dropping such records would lose real ones. An application that cannot accept that needs a [named producer](../../docs/named-producers.md).
+Such a producer is [now stopped](kafka-delivery-timeout-repeats.md).
 
 ## Test
 

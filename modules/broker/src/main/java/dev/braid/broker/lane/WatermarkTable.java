@@ -87,6 +87,14 @@ public final class WatermarkTable {
     return out.finish();
   }
 
+  /** Of this producer, in a page that begins at it. -1 if the page lacks it. */
+  public static long highestNumber(byte[] rows, long producer) {
+    ByteReader in = new ByteReader(rows);
+    return in.remaining() > 0 && in.int64() == producer
+        ? Watermarks.read(in, 0).highestIn(Range.ALL)
+        : -1;
+  }
+
   List<Page> image() {
     return topics.keySet().stream()
         .map(topic -> export(topic, Range.ALL, 0, Integer.MAX_VALUE, 0))

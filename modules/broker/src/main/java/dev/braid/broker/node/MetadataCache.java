@@ -44,7 +44,7 @@ public final class MetadataCache {
   private final NodeContext node;
   private final ClusterMetadata metadata;
   private final Fence fence;
-  private final NodeFolder folder;
+  final NodeFolder folder;
   private final CatalogGate gate;
   private final Offers offers;
   private final ControllerSearch search;

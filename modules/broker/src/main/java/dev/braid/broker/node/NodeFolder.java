@@ -29,7 +29,7 @@ final class NodeFolder {
   private final SmallFileScrubber scrubber;
 
   /** What the {@link ClusterIdFile} says; or 0. */
-  private long declaredId;
+  private volatile long declaredId;
 
   /**
    * That of the saved metadata, which is how a node remembers its cluster's; or 0 if no sound file
@@ -59,6 +59,10 @@ final class NodeFolder {
 
   void scrub() {
     scrubber.tick();
+  }
+
+  long declaredId() {
+    return declaredId;
   }
 
   private void saveId() {

@@ -1,5 +1,6 @@
 package dev.braid.gateway.kafka;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.braid.protocol.Limits;
@@ -25,7 +26,8 @@ final class BatchDecoder {
   /** Estimates of the heap that each takes on its way, besides its own bytes. */
   private static final int RECORD_OVERHEAD_BYTES = 256;
 
-  private static final int HEADER_OVERHEAD_BYTES = 128;
+  /** A repeated name grows by a suffix. */
+  private static final int HEADER_OVERHEAD_BYTES = 16;
 
   private final Decompressor decompressor;
   private long costBytes;
@@ -39,7 +41,8 @@ final class BatchDecoder {
     return costBytes;
   }
 
-  List<Message> decode(KafkaBatch batch) throws Rejection {
+  /** Each message is packed at once, since a map of headers takes many times their bytes. */
+  <T> List<T> decode(KafkaBatch batch, Function<Message, T> pack) throws Rejection {
     if (batch.packed() == null) {
       throw Rejection.tooLarge(
           "a request may have %d bytes, and a record %d"
@@ -55,9 +58,9 @@ final class BatchDecoder {
               ? batch.checksum() << Integer.SIZE
               : batch.producer().id() + batch.sequence();
       spend((long) batch.count() * RECORD_OVERHEAD_BYTES);
-      List<Message> messages = new ArrayList<>(batch.count());
+      List<T> messages = new ArrayList<>(batch.count());
       for (int i = 0; i < batch.count(); i++) {
-        messages.add(readRecord(in, spread + i));
+        messages.add(pack.apply(readRecord(in, spread + i)));
       }
       if (in.hasRemaining()) {
         throw Rejection.invalid("the batch has more than its " + batch.count() + " records");

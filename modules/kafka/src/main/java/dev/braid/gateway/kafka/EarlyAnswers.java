@@ -58,6 +58,10 @@ final class EarlyAnswers {
                     && it.getValue().number < number);
   }
 
+  boolean isEmpty() {
+    return owed.isEmpty();
+  }
+
   /** Notes a rejection, and says whether the client may be told of it. */
   boolean allowsRejection() {
     hasRejected = true;

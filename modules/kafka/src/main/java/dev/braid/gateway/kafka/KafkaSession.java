@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.braid.gateway.kafka.KafkaConnection.Response;
 import dev.braid.protocol.port.Clock;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +36,9 @@ final class KafkaSession {
   static final int MAX_TOPICS = 256;
 
   private static final String SASL_MECHANISM = "PLAIN";
-  private static final SecureRandom PRODUCER_IDS = new SecureRandom();
+
+  /** Twice librdkafka's longest default pause before a retry. */
+  private static final long RETRIES_NANOS = 2 * Clock.SECOND;
 
   /** A topic's producer, with its map and its connections to nodes. */
   private static final int WRITER_BYTES = 32 << 10;
@@ -59,6 +60,7 @@ final class KafkaSession {
   private Rejection unreadable;
 
   private String software = "one with no name";
+  private long retriesEndAt = Long.MAX_VALUE;
   private boolean sendsWithoutAcks;
   private boolean isHangingUp;
 
@@ -71,6 +73,16 @@ final class KafkaSession {
   /** The client's name and version. */
   String software() {
     return software;
+  }
+
+  private boolean isLibrdkafka() {
+    return software.contains("rdkafka");
+  }
+
+  /** An error after which this client's idempotent producer sends nothing more. */
+  Rejection fatal(String reason) {
+    return new Rejection(
+        isLibrdkafka() ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER : Errors.PRODUCER_FENCED, reason);
   }
 
   boolean hasBatches() {
@@ -121,7 +133,7 @@ final class KafkaSession {
     connection.requireQuorum();
     String given = request.clientSoftwareName() + " " + request.clientSoftwareVersion();
     software = given.matches("[!-~]{1,100} [!-~]{1,100}") ? given : software;
-    return TrustedClients.ALL.contains(software) || !software.contains("rdkafka");
+    return TrustedClients.ALL.contains(software) || !isLibrdkafka();
   }
 
   private static SaslHandshakeResponseData handshake(SaslHandshakeRequestData request) {
@@ -147,10 +159,10 @@ final class KafkaSession {
   }
 
   /** Nothing is recorded: the ID only becomes part of a producer's name. */
-  private static InitProducerIdResponseData newProducerId(InitProducerIdRequestData request) {
+  private InitProducerIdResponseData newProducerId(InitProducerIdRequestData request) {
     return request.transactionalId() != null
         ? Refusals.ofTransactionalId()
-        : new InitProducerIdResponseData().setProducerId(PRODUCER_IDS.nextLong() >>> 1);
+        : new InitProducerIdResponseData().setProducerId(ProducerEpoch.newId(thread.gateway.restoredId()));
   }
 
   private void produce(
@@ -169,8 +181,8 @@ final class KafkaSession {
             () -> {
               BatchDecoder decoder = new BatchDecoder(thread.decompressor);
               try {
-                writerOf(request, topic.name(), partition.index())
-                    .write(batchOf(partition, isWhole), decoder, timeoutNanos, result);
+                TopicWriter writer = writerOf(request, topic.name(), partition.index());
+                write(writer, batchOf(partition, isWhole), decoder, timeoutNanos, result);
               } catch (Rejection rejection) {
                 connection.penalise(decoder.costBytes());
                 result.onRejected(rejection);
@@ -179,6 +191,28 @@ final class KafkaSession {
       }
     }
     results.endOfRequest();
+  }
+
+  /**
+   * After a rejection librdkafka renumbers its batches of every topic, and must be stopped if some
+   * are in doubt. So on a new connection it is first given time to retry those.
+   */
+  private void write(
+      TopicWriter writer,
+      KafkaBatch batch,
+      BatchDecoder decoder,
+      long timeoutNanos,
+      TopicWriter.Listener result)
+      throws Rejection {
+    long now = thread.host.loop().nanos();
+    retriesEndAt = Math.min(retriesEndAt, now + RETRIES_NANOS);
+    try {
+      writer.write(batch, decoder, timeoutNanos, result);
+    } catch (Rejection rejection) {
+      boolean waits =
+          now < retriesEndAt && isLibrdkafka() && batch.producer() != null && !writer.hasFailed();
+      throw waits ? new Rejection(SequenceCheck.RETRY_IN_ORDER, rejection.getMessage()) : rejection;
+    }
   }
 
   private void onRejected(Rejection rejection) {
@@ -205,6 +239,8 @@ final class KafkaSession {
     }
     if (batch.producer() != null && !TrustedClients.ALL.contains(software)) {
       throw Refusals.ofIdempotence(software);
+    } else if (batch.producer() != null && batch.producer().predates(thread.gateway.restoredId())) {
+      throw fatal("the cluster has been restored from a backup: start a new producer");
     }
     return batch;
   }

@@ -34,9 +34,13 @@ final class SequenceCheck {
   private ProducerEpoch producer;
 
   private int due;
+  private long taken;
 
   /** Since the last new batch was taken. */
   private boolean hasRejected;
+
+  /** It has had a batch that no node would take, so none has taken those behind it. */
+  private boolean hasMetUnsound;
 
   /** The lowest batch that was sent back to be retried. Its producer is null if there is none. */
   private ProducerEpoch askedOf;
@@ -61,6 +65,7 @@ final class SequenceCheck {
     if (batch.sequence() > due) {
       throw outOfOrder(batch, due);
     } else if (batch.sequence() >= MAX_SEQUENCE) {
+      onUnsound();
       throw new Rejection(Errors.UNKNOWN_PRODUCER_ID, "the producer needs a new epoch");
     } else if (batch.sequence() < due && !recent.contains(new Taken(batch))) {
       // Clients take DUPLICATE_SEQUENCE_NUMBER for success.
@@ -108,10 +113,20 @@ final class SequenceCheck {
     hasRejected |= rejection.error != RETRY_IN_ORDER;
   }
 
+  void onUnsound() {
+    hasMetUnsound = true;
+  }
+
+  /** Whether the client can have no batch left that an earlier connection stored. */
+  boolean hasCaughtUp() {
+    return hasMetUnsound || taken >= REMEMBERED_BATCHES;
+  }
+
   /** The batch is sound, and will be acknowledged once it is stored. */
   void take(KafkaBatch batch) {
     if (batch.sequence() == due) {
       due += batch.count();
+      taken++;
       hasRejected = false;
       askedOf = null;
       recent.add(new Taken(batch));

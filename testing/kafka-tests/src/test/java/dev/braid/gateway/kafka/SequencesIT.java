@@ -1,5 +1,8 @@
 package dev.braid.gateway.kafka;
 
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.header.Header;
+import static org.apache.kafka.common.protocol.Errors.PRODUCER_FENCED;
 import static dev.braid.gateway.kafka.RawClient.batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.protocol.Errors.CORRUPT_MESSAGE;
@@ -108,6 +111,51 @@ class SequencesIT {
   }
 
   @Test
+  void aNewEpochIsRefusedWhileAStoredBatchIsUnanswered() throws IOException {
+    try (RawClient unheard = connect(1);
+        RawClient retries = connect(2);
+        RawClient givesUp = connect(3)) {
+      unheard.produce(topic, one(0, 0, "a"), one(0, 1, "given up"), one(0, 2, "c"));
+      assertThat(retries.produce(topic, one(0, 0, "a"))).containsExactly(NONE);
+      assertThat(retries.produce(topic, one(1, 0, "c"))).containsExactly(PRODUCER_FENCED);
+      assertThat(givesUp.produce(topic, one(1, 0, "c"))).containsExactly(PRODUCER_FENCED);
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("a", "given up", "c");
+  }
+
+  @Test
+  void aNewEpochIsTakenIfItCanRepeatNothing() throws IOException {
+    try (RawClient first = connect(1);
+        RawClient retries = connect(2)) {
+      assertThat(first.produce(topic, one(1, 0, "a"))).as("its first").containsExactly(NONE);
+      assertThat(first.produce(topic, one(2, 0, "b"))).as("all answered").containsExactly(NONE);
+      assertThat(retries.produce(topic, one(2, 0, "b"))).containsExactly(NONE);
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("a", "b");
+  }
+
+  @Test
+  void librdkafkaMayRetryItsOtherTopicsBeforeARejection() throws IOException {
+    MemoryRecords tooLarge = batch(2, 0, List.of("x".repeat(600_000)));
+    try (RawClient client = new RawClient(cluster.port(1)).callItself("librdkafka", "2.0.2")) {
+      assertThat(client.produce(topic, tooLarge)).containsExactly(REQUEST_TIMED_OUT);
+    }
+  }
+
+  @Test
+  void aDefaultBatchOfLibrdkafkaMayHaveManyHeaders() throws IOException {
+    Header[] headers = new Header[20];
+    Arrays.setAll(headers, i -> new RecordHeader("h" + i, new byte[1]));
+    SimpleRecord[] records = new SimpleRecord[10_000];
+    Arrays.fill(records, new SimpleRecord(0, new byte[1], new byte[1], headers));
+    try (RawClient client = connect(1)) {
+      assertThat(client.produce(topic, MemoryRecords.withRecords(Compression.NONE, records)))
+          .containsExactly(NONE);
+    }
+    assertThat(cluster.stored(topic)).hasSize(10_000);
+  }
+
+  @Test
   void aProducerThatReturnsAfterAnotherWasRejectedIsJudgedByItsLanes() throws IOException {
     MemoryRecords tooLarge = batch(2, 0, List.of("x".repeat(600_000)));
     try (RawClient client = connect(1)) {
@@ -124,6 +172,9 @@ class SequencesIT {
     try (RawClient stale = connect(1);
         RawClient current = connect(2)) {
       stale.produce(topic, one(0, 0, "created"));
+      if (epoch > 0) {
+        current.produce(topic, one(0, 0, "created")); // No epoch may begin while that is in doubt.
+      }
       MemoryRecords next = one(epoch, sequence, "captured");
       assertThat(current.produce(topic, next, next)).endsWith(NONE);
       assertThat(stale.produce(topic, one(0, 1, "authorized"))).containsExactly(INVALID_RECORD);
