@@ -1,6 +1,6 @@
 # examples-take-no-credentials
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -13,12 +13,14 @@ Class: Stop.
 - Got: a stack trace with `this node needs TLS: give credentials`, and no way to give them but to edit and compile the example.
 - Cause: the examples call `Braid.connect(seeds)`. security.md shows only `Braid.builder().credentials(folder)`. The rest, `.seeds(Address.parseAll(...))` and `.build()`, is only in telemetry.md.
 
-The cause and the proposed fix come from reading a5a6928b.
-
 ## Fix
 
-None has been tried yet.
+They read `BRAID_CREDENTIALS`.
+
+## Cost
+
+None.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/user/examples-take-no-credentials).
+`ExamplesIT.theyReachASecuredCluster`.

@@ -52,7 +52,7 @@ public final class Ledger implements Handler {
     }
     Path file = Path.of(arguments[1]);
     try (FileChannel book = FileChannel.open(file, CREATE, READ, WRITE, DSYNC);
-        Braid braid = Braid.connect(arguments[0]);
+        Braid braid = Cluster.connect(arguments[0]);
         Worker worker = braid.worker("payments", "ledger", new Ledger(book))) {
       worker.ready().join();
       worker.stopped().join();

@@ -103,7 +103,7 @@ public final class OutboxRelay {
     }
     try (HikariDataSource pool = PostgresLedger.pool(arguments[1], 1);
         Connection database = pool.getConnection();
-        Braid braid = Braid.connect(arguments[0])) {
+        Braid braid = Cluster.connect(arguments[0])) {
       createTables(database);
       publish(database, braid);
     }

@@ -30,7 +30,7 @@ public final class Payments {
       System.exit(2);
     }
     int orders = Integer.parseInt(arguments[1]);
-    try (Braid braid = Braid.connect(arguments[0]);
+    try (Braid braid = Cluster.connect(arguments[0]);
         Producer producer = braid.producer("payments")) {
       List<CompletableFuture<?>> sends = new ArrayList<>();
       for (int order = 0; order < orders; order++) {

@@ -71,7 +71,7 @@ public final class Sale {
       try (LocalPostgres postgres = new LocalPostgres();
           HikariDataSource database =
               PostgresLedger.pool(postgres.url(), workers * PostgresLedger.CONCURRENCY + 1);
-          Braid braid = Braid.connect(arguments[0]);
+          Braid braid = Cluster.connect(arguments[0]);
           Admin admin = braid.admin()) {
         admin.createTopic(topic, LANES, TopicSettings.DEFAULT.withSplitting(splitting));
         try {

@@ -1,5 +1,6 @@
 package dev.braid.system;
 
+import dev.braid.server.security.Authority;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -47,6 +48,13 @@ class ExamplesIT {
         .containsOnly(List.of("authorized", "captured", "settled"));
   }
 
+  @Test
+  void theyReachASecuredCluster() throws Exception {
+    cluster.startSecure(1, Map.of());
+    cluster.admin.createTopic("payments", 1, TopicSettings.DEFAULT);
+    assertThat(java(Payments.class, "1").waitFor()).isZero();
+  }
+
   private void runLedgerUntil(Path book, Runnable assertion) throws Exception {
     Process ledger = java(Ledger.class, book.toString());
     try {
@@ -69,14 +77,17 @@ class ExamplesIT {
 
   /** Starts an example in a process of its own. */
   static Process java(Class<?> main, TestCluster cluster, String argument) throws IOException {
-    return new ProcessBuilder(
+    ProcessBuilder example = new ProcessBuilder(
             System.getProperty("java.home") + "/bin/java",
             "--enable-native-access=ALL-UNNAMED",
             "-cp",
             System.getProperty("java.class.path"),
             main.getName(),
             cluster.seeds(),
-            argument)
+            argument);
+    cluster.processes.authority().map(it -> it.client(Authority.ADMIN).toString())
+        .ifPresent(folder -> example.environment().put("BRAID_CREDENTIALS", folder));
+    return example
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();
