@@ -1,6 +1,6 @@
 # large-sends-cut-each-other-off
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,14 +12,17 @@
 - **Runs:** 2 of 2; and 1 of 2 at 4 Mbit/s. With about 133 producers for each node, all were saved.
 - **Control:** 50 send at a time. All 400 are saved, with 442 MB carried.
 - **Cause:** `SlowClients.java:72-75`. Past 64 MiB of half-sent requests it closes connections that are still moving. They come back at once, and evict the rest before those can finish. It is what the fix of large-message-on-a-slow-link left: that test's 120 producers stay under the bound if spread over three nodes.
-- **Fix:** at the bound, stop reading new large frames until there is room. Close only those that have stalled.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+Three quarters of the room is reserved for the requests that came first, and those are cut off only if they stall. So some always finish.
+
+To stop reading the rest was not tried: a few dozen slow senders could then keep out every large request, however fast.
+
+## Cost
+
+Latecomers are still cut off, and send again.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/writes/large-sends-cut-each-other-off.sh).
+`SlowClientsTest`, and [its script](../../testing/repro/writes/large-sends-cut-each-other-off.sh).
