@@ -1,6 +1,6 @@
 # replay-crawls-after-a-merge
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,14 +12,15 @@
 - **Runs:** 3 of 3.
 - **Control:** it replays before the merge. Of 257,000 rows, none waits over 3 s.
 - **Cause:** a merged lane has its parents' uneven marks. `NamedProducers.java:63` wants the row ahead to be covered over the whole range, and a duplicate (`:50`) raises no mark. So each new row behind a duplicate is refused as out of order, and the window restarts. That is about 8 ms each time.
-- **Fix:** a duplicate whose own `after` is covered raises the mark over the lane's range too.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+When an append follows a proved duplicate, the leader proposes it as following what that duplicate followed. The log's rule is unchanged, so replicas of two releases agree.
+
+## Cost
+
+None to the format. A leader keeps up to 16,384 small notes.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/writes/replay-crawls-after-a-merge.sh).
+`ProvedDuplicatesTest.aReplayAfterAMergeTakesUnderFiveSeconds`, and [its script](../../testing/repro/writes/replay-crawls-after-a-merge.sh).

@@ -29,7 +29,7 @@ public class Append {
   public final int round;
   public final boolean resent;
   public final int delayMillis;
-  public final Numbering numbering;
+  public Numbering numbering;
   public final int length;
 
   /** 0 unless it {@link #followsAnother}. */

@@ -1,5 +1,6 @@
 package dev.braid.sim.cluster;
 
+import dev.braid.sim.world.Dice;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 
 import dev.braid.client.ProducerOptions;
@@ -38,6 +39,9 @@ public final class SimOutbox {
   private final List<Copy> copies = new ArrayList<>();
   private long nextNumber;
 
+  /** Null until the first mistake. */
+  private Machine faulty;
+
   /** The rows before this index have been deleted, so a copy that starts does not replay them. */
   private int deleted;
 
@@ -69,6 +73,49 @@ public final class SimOutbox {
     while (deleted < rows.size() && rows.get(deleted).isSaved()) {
       deleted++;
     }
+  }
+
+  /**
+   * A faulty copy offers another message of a confirmed row's order, under that row's number or the
+   * one before, which may have been skipped. The history would report it if it were stored.
+   */
+  public void misnumber(Dice dice) {
+    Sent row = rows.isEmpty() ? null : dice.pick(rows);
+    if (row == null || !row.isSaved()) {
+      return;
+    } else if (faulty == null) {
+      faulty = cluster.client("faulty" + cluster.clients().size());
+    } else {
+      faulty.losePower();
+    }
+    Host host = faulty.boot();
+    NamedProducerCore core = startProducer(host, ProducerOptions.DEFAULT);
+    long number = Math.max(0, row.id().counter() - dice.nextInt(2));
+    Message other = Message.of(row.message().key(), row.message().subKey(), new byte[0]);
+    long deadlineNanos = host.loop().nanos() + ProducerOptions.DEFAULT.deadline().toNanos();
+    host.loop().execute(() -> core.send(new MisnumberedSend(number, other, deadlineNanos)));
+  }
+
+  private final class MisnumberedSend extends NumberedSend {
+    MisnumberedSend(long number, Message message, long deadlineNanos) {
+      super(id, number, message, deadlineNanos);
+    }
+
+    @Override
+    protected void onSaved(NumberOutcome outcome) {
+      Promise.SAVED.require(false, () -> "a wrong message under " + number() + " is " + outcome);
+    }
+
+    @Override
+    protected void onFailed(boolean isConflict, String reason) {}
+  }
+
+  private NamedProducerCore startProducer(Host host, ProducerOptions options) {
+    var router =
+        new ProducerCore(host, contact, topic, new ProducerBudget(options.directConnections()));
+    var core = new NamedProducerCore(router, Identities.ownerOf(""), Numbering.MAX_MEMORY_MILLIS);
+    host.loop().execute(() -> router.start(options.deadline().toNanos(), _ -> {}));
+    return core;
   }
 
   /** On a machine of its own. */
@@ -108,14 +155,9 @@ public final class SimOutbox {
     }
 
     private void start() {
-      Host booted = machine.boot();
-      var router =
-          new ProducerCore(booted, contact, topic, new ProducerBudget(options.directConnections()));
-      host = booted;
-      core = new NamedProducerCore(router, Identities.ownerOf(""), Numbering.MAX_MEMORY_MILLIS);
+      host = machine.boot();
+      core = startProducer(host, options);
       next = deleted;
-      long timeoutNanos = options.deadline().toNanos();
-      booted.loop().execute(() -> router.start(timeoutNanos, _ -> {}));
       sendNewRows();
     }
 

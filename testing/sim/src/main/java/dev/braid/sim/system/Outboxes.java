@@ -46,6 +46,7 @@ final class Outboxes {
           stretch * dice.scale(10 * MILLISECOND, 2 * SECOND),
           dice,
           () -> outboxes.forEach(SimOutbox::deleteConfirmed));
+      world.repeatUntil(end, stretch * SECOND, dice, () -> dice.pick(outboxes).misnumber(dice));
     }
   }
 

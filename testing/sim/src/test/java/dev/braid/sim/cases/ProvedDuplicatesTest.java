@@ -147,6 +147,25 @@ class ProvedDuplicatesTest {
     assertThat(Set.copyOf(second.sendRows(0, 70_000))).containsExactly(DUPLICATE);
   }
 
+  /** One child's rows were lost with the producer, so duplicates and new rows alternate. */
+  @Test
+  void aReplayAfterAMergeTakesUnderFiveSeconds() {
+    admin.split(createTopic(1, BY_HAND).id(), 3);
+    cluster.world().runFor(2 * SECOND);
+    NamedCopy crashed = copy("outbox");
+    var unreachable = cluster.leaderOf(admin.openLanes(TOPIC).getFirst().log()).machine();
+    cluster.world().network().cut(crashed.machine, unreachable);
+    crashed.begin(0, 50_000, it -> message("o" + it, "" + it));
+    cluster.world().runFor(SECOND * 9 / 10);
+    crashed.machine.losePower();
+    admin.merge(admin.openLanes(TOPIC));
+
+    NamedCopy replay = copy("outbox");
+    replay.deadlineNanos = 5 * SECOND;
+    assertThat(Set.copyOf(replay.sendRows(0, 50_000))).containsExactlyInAnyOrder(STORED, DUPLICATE);
+    assertThat(stored().size()).isEqualTo(50_000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void whateverTheNumberingEachConfirmedRowIsStoredAndNoConflictIs(int seed) {
