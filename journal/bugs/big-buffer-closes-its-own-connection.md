@@ -1,6 +1,6 @@
 # big-buffer-closes-its-own-connection
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,14 +12,15 @@
 - **Runs:** 2 of 2.
 - **Control:** the default buffer. All are saved in 5 s.
 - **Cause:** `NettyConnection.java:131` closes the client's own connection once 64 MiB is queued, and it then reads no acknowledgement (`:219`). Windows are for each lane (`Outbox.java:203`), so the probes of over 64 lanes overflow the next connection too.
-- **Fix:** `Transmitter` launches only while the link is writable, and pumps again as it drains.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+Sends wait in their outboxes while their connection has 32 MiB queued.
+
+## Cost
+
+None below that.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/writes/big-buffer-closes-its-own-connection.sh).
+`ProducerLinksTest.aBigBufferWaitsForRoomInItsConnection`, and [its script](../../testing/repro/writes/big-buffer-closes-its-own-connection.sh).

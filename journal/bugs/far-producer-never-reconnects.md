@@ -1,6 +1,6 @@
 # far-producer-never-reconnects
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,14 +12,15 @@
 - **Runs:** 3 of 3. A fourth, short of CPU, could not set up. With 2 connections it recovered.
 - **Control:** 400 ms. No send fails.
 - **Cause:** `NodeRouter.java:338,422` gives a new home 1 s to connect and be welcomed, which takes two round trips. The budget pays for one dial a second, so it never ends.
-- **Fix:** double that time after each dial that was abandoned.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+A dial gets twice as long as the producer's quickest has taken, from 1 to 3 s. Doubling after each failure would have slowed every near producer after an outage.
+
+## Cost
+
+A far producer leaves a silent relay up to 2 s later.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/writes/far-producer-never-reconnects.sh).
+`ProducerLinksTest.aFarProducerWithOneConnectionComesBackAfterACut`, and [its script](../../testing/repro/writes/far-producer-never-reconnects.sh).

@@ -1,6 +1,6 @@
 # growth-passes-direct-connections
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,14 +12,15 @@
 - **Runs:** 2 of 2.
 - **Control:** it starts after the growth, and has 3.
 - **Cause:** `NodeRouter.java:100` decides only once whether to relay.
-- **Fix:** decide again when it learns of new nodes.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+The router decides again whenever it learns of nodes, and closes the links that are no longer homes.
+
+## Cost
+
+Sends that were on those links are sent again, once.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/writes/growth-passes-direct-connections.sh).
+`ProducerLinksTest.aClusterThatGrowsGetsNoMoreConnections`, and [its script](../../testing/repro/writes/growth-passes-direct-connections.sh).

@@ -26,4 +26,5 @@ A producer may stop though it would have repeated nothing: after any delivery ti
 
 ## Test
 
-`SequencesIT.aNewEpochIsRefusedWhileAStoredBatchIsUnanswered`, and [a script](../trials/delivery-timeout/run).
+`SequencesIT.aNewEpochIsRefusedWhileAStoredBatchIsUnanswered`, and [a script](../trials/delivery-timeout/run). In one run of that each, Java 4.4.0 and librdkafka 2.0.2 were stopped, with no second copy. Java had 36 before. librdkafka had none, and went on.
+The other trusted versions have not been run since.

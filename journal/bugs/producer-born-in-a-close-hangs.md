@@ -1,6 +1,6 @@
 # producer-born-in-a-close-hangs
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,14 +12,17 @@
 - **Runs:** 2 of 2, in 21 rounds of 30.
 - **Control:** the relay ends first. It hangs in 0 of 10.
 - **Cause:** `Braid.java:264-273` closes a copy of the set of producers, and then ends the threads. Nothing refuses or fails a producer that was made meanwhile.
-- **Fix:** refuse new producers once the workers have stopped, and fail any that is left before the threads end.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+Once `close` has reached the producers, making another throws `IllegalStateException`.
+
+A producer also left the client's list before it had queued its last tasks. A second `close` could then end the threads under it, which fits one failure of `ClosingClientIT` with "event executor terminated". It now leaves last.
+
+## Cost
+
+None.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/writes/producer-born-in-a-close-hangs.sh).
+`ClosingProducersTest`, and [its script](../../testing/repro/writes/producer-born-in-a-close-hangs.sh).

@@ -1,6 +1,6 @@
 # revoked-while-idle
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: `AccessIT.aRevocationCutsOffThoseAlreadyConnected`, on a crowded machine
 
@@ -14,11 +14,14 @@ The client of 3f21eac3 does the same if the send comes 8 s after the revocation.
 This is from reading the code. A producer believes a denial only once several nodes have denied that outbox. It goes round a node that refuses it only by one that has welcomed it (`NodeRouter.detourTo`).
 Once every node has read the new rules, none welcomes it, so only the leader's denial is ever counted.
 
-## Why it is open
+## Fix
 
-There was no time. Counting the nodes that refuse its hellos (`Links.isRefusedByMajority`) may be enough.
+The nodes that refuse its hellos now count too.
+
+## Cost
+
+None.
 
 ## Test
 
-`AccessIT.aProducerThatWasIdleIsToldOfItsRevocation`. It failed in two runs of two, with its wait of 8 s. With 4 s it passed, and we did not find why.
-The test that found the bug is unchanged, and can fail again on a crowded machine.
+`AccessIT.aProducerThatWasIdleIsToldOfItsRevocation`.

@@ -1,18 +1,21 @@
 package dev.braid.gateway;
 
-import dev.braid.protocol.wire.Problem;
 import dev.braid.client.core.Call;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
 import java.util.Iterator;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Asks every log how far one named producer has got: a seal's children may not know yet. It is used once. */
+/**
+ * Asks every log how far one named producer has got: a seal's children may not know yet. It is used
+ * once.
+ */
 public final class HighestNumber {
   private static final int CONCURRENT_CALLS = 8;
 
@@ -41,8 +44,11 @@ public final class HighestNumber {
         new Operation.FetchMap(topic),
         result -> {
           if (result instanceof Result.TopicMap map) {
-            Iterator<Routes.ToLog> logs = map.logs().stream().filter(it -> it.log() != Ids.CONTROLLER_LOG).iterator();
-for (int i = 0; i < CONCURRENT_CALLS; i++) { askNext(map.topic(), logs); }
+            Iterator<Routes.ToLog> logs =
+                map.logs().stream().filter(it -> it.log() != Ids.CONTROLLER_LOG).iterator();
+            for (int i = 0; i < CONCURRENT_CALLS; i++) {
+              askNext(map.topic(), logs);
+            }
           } else if (Result.problemOf(result).code() == Problem.Code.UNKNOWN_TOPIC) {
             done.accept(OptionalLong.of(highest));
           } else {

@@ -15,7 +15,6 @@ import dev.braid.client.Braid;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.Worker;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.net.Tls;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
@@ -323,7 +322,6 @@ class AccessIT {
   }
 
   @Test
-  @KnownBug(value = "revoked-while-idle", failure = "Expecting throwable message", sometimes = true)
   void aProducerThatWasIdleIsToldOfItsRevocation() throws Exception {
     ProducerOptions options = ProducerOptions.DEFAULT.withDeadline(Duration.ofSeconds(10));
     try (Braid byToken = cluster.connect(checkout);

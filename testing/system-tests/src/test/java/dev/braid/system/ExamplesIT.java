@@ -1,6 +1,5 @@
 package dev.braid.system;
 
-import dev.braid.server.security.Authority;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -10,6 +9,7 @@ import dev.braid.examples.Ledger;
 import dev.braid.examples.Payments;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.server.security.Authority;
 import dev.braid.view.GroupLag;
 import dev.braid.view.Snapshot;
 import java.io.IOException;
@@ -77,7 +77,8 @@ class ExamplesIT {
 
   /** Starts an example in a process of its own. */
   static Process java(Class<?> main, TestCluster cluster, String argument) throws IOException {
-    ProcessBuilder example = new ProcessBuilder(
+    ProcessBuilder example =
+        new ProcessBuilder(
             System.getProperty("java.home") + "/bin/java",
             "--enable-native-access=ALL-UNNAMED",
             "-cp",
@@ -85,7 +86,10 @@ class ExamplesIT {
             main.getName(),
             cluster.seeds(),
             argument);
-    cluster.processes.authority().map(it -> it.client(Authority.ADMIN).toString())
+    cluster
+        .processes
+        .authority()
+        .map(it -> it.client(Authority.ADMIN).toString())
         .ifPresent(folder -> example.environment().put("BRAID_CREDENTIALS", folder));
     return example
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)

@@ -51,9 +51,7 @@ class OpenBugsIT {
         "client-reaches-the-original",
         "commands-starve-retention",
         "copier-through-a-rollback",
-        "large-sends-cut-each-other-off",
-        "parked-sub-keys-slow-a-split",
-        "replay-crawls-after-a-merge"
+        "parked-sub-keys-slow-a-split"
       })
   @KnownBug(value = KnownBug.OF_EACH_CASE, failure = "1 show their bug")
   void braidIsRight(String bug) throws Exception {

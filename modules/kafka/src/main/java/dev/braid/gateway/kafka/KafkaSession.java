@@ -162,7 +162,8 @@ final class KafkaSession {
   private InitProducerIdResponseData newProducerId(InitProducerIdRequestData request) {
     return request.transactionalId() != null
         ? Refusals.ofTransactionalId()
-        : new InitProducerIdResponseData().setProducerId(ProducerEpoch.newId(thread.gateway.restoredId()));
+        : new InitProducerIdResponseData()
+            .setProducerId(ProducerEpoch.newId(thread.gateway.restoredId()));
   }
 
   private void produce(

@@ -17,7 +17,13 @@ final class IdleGateway implements AfterEachCallback {
   final Gateway gateway =
       new Gateway(
           new Gateway.Settings(
-              NODE, List.of(NODE.address()), 1, 1_000, () -> 64 << 20, new SimpleMeterRegistry(), null),
+              NODE,
+              List.of(NODE.address()),
+              1,
+              1_000,
+              () -> 64 << 20,
+              new SimpleMeterRegistry(),
+              null),
           Optional.empty(),
           (_, _) -> Optional.of(""),
           error -> {

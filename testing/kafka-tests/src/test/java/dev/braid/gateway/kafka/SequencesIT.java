@@ -1,8 +1,5 @@
 package dev.braid.gateway.kafka;
 
-import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.header.Header;
-import static org.apache.kafka.common.protocol.Errors.PRODUCER_FENCED;
 import static dev.braid.gateway.kafka.RawClient.batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.protocol.Errors.CORRUPT_MESSAGE;
@@ -11,6 +8,7 @@ import static org.apache.kafka.common.protocol.Errors.INVALID_RECORD;
 import static org.apache.kafka.common.protocol.Errors.MESSAGE_TOO_LARGE;
 import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+import static org.apache.kafka.common.protocol.Errors.PRODUCER_FENCED;
 import static org.apache.kafka.common.protocol.Errors.REQUEST_TIMED_OUT;
 import static org.apache.kafka.common.protocol.Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +27,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;

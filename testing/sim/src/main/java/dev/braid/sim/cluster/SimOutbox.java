@@ -1,6 +1,5 @@
 package dev.braid.sim.cluster;
 
-import dev.braid.sim.world.Dice;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 
 import dev.braid.client.ProducerOptions;
@@ -19,6 +18,7 @@ import dev.braid.sim.check.History;
 import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.check.Sent.Answer;
+import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;

@@ -78,6 +78,10 @@ final class NodeRouter {
   private final ProducerBudget budget;
   private final Map<Integer, Home> homes = new HashMap<>();
   private boolean relays;
+
+  /** Until its welcome. 0 before the first. */
+  private long quickestDialNanos;
+
   private OptionalInt machine = OptionalInt.empty();
 
   /** The last relayed round trip, and the last before it that went through another home. */
@@ -100,6 +104,26 @@ final class NodeRouter {
     machine = host.network().machineNumber();
     for (int node : nodes) {
       links.to(homeFor(node).node);
+    }
+  }
+
+  /** The cluster may have outgrown its connections. */
+  void onNodesLearned() {
+    if (mustBeginRelaying()) {
+      host.loop().execute(this::beginRelaying); // The caller may be using a link that will close.
+    }
+  }
+
+  private boolean mustBeginRelaying() {
+    return !relays && !homes.isEmpty() && links.nodes().size() > districts;
+  }
+
+  private void beginRelaying() {
+    if (mustBeginRelaying()) {
+      relays = true;
+      homes.clear();
+      links.nodes().stream().filter(node -> homeFor(node).node != node).forEach(links::abandon);
+      start();
     }
   }
 
@@ -199,6 +223,8 @@ final class NodeRouter {
 
   /** It has sent a welcome, or an answer: a successor's link may have been open already. */
   void onHeard(Link link) {
+    long tookNanos = host.loop().nanos() - link.dialledAt();
+    quickestDialNanos = quickestDialNanos == 0 ? tookNanos : Math.min(quickestDialNanos, tookNanos);
     Home home = homeFor(link.node());
     home.lost &= link.node() != home.node && link.node() != home.successor;
     if (home.successor == link.node()) {
@@ -402,7 +428,7 @@ final class NodeRouter {
   private void expectAnswer(Link link, long askedAt) {
     host.loop()
         .schedule(
-            ANSWER_NANOS,
+            Math.max(ANSWER_NANOS, Math.min(2 * quickestDialNanos, Link.DEAD_NANOS)),
             () -> {
               if (link.heardAt() > askedAt) {
                 return;

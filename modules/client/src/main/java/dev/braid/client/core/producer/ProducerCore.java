@@ -255,7 +255,8 @@ public final class ProducerCore implements Link.Listener {
   private void onDenied(Link link, Outbox outbox, Problem problem) {
     links.onRefused(link.node());
     router.replace(link);
-    if (outbox.onDenied(link.node()) >= Math.min(Call.REFUSALS_TO_BELIEVE, links.majority())) {
+    if (outbox.onDenied(link.node()) >= Math.min(Call.REFUSALS_TO_BELIEVE, links.majority())
+        || links.isRefusedByMajority()) {
       reject(outbox, problem.message());
     } else {
       transmitter.retryLater(outbox, problem.message());
@@ -410,6 +411,7 @@ public final class ProducerCore implements Link.Listener {
 
   private void onNotLeader(Outbox outbox, Routes routes) {
     links.learn(routes.nodes());
+    router.onNodesLearned();
     leaders.correct(outbox.node, routes.logs());
     transmitter.retryLater(outbox, "log " + outbox.log() + " has no leader");
   }
@@ -440,6 +442,7 @@ public final class ProducerCore implements Link.Listener {
 
   private void learn(Routes routes) {
     links.learn(routes.nodes());
+    router.onNodesLearned();
     leaders.learn(routes.logs());
   }
 

@@ -10,8 +10,10 @@ import dev.braid.protocol.wire.Rounds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Puts outboxes' sends on the wire: in this turn of the loop, with later ones, or after a pause. A
@@ -20,6 +22,7 @@ import java.util.Map;
 @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes its counts.
 final class Transmitter {
   private static final long OVERDUE_NANOS = 12 * Clock.MILLISECOND;
+  private static final long ROOM_POLL_NANOS = 5 * Clock.MILLISECOND;
   private static final Backoff PAUSE = new Backoff(Clock.MILLISECOND, 6);
 
   /** A node that says it is busy is left alone for longer than one that is being looked for. */
@@ -45,6 +48,7 @@ final class Transmitter {
   private AppendsWriter frame;
 
   private final HeavyKeys heavyKeys = new HeavyKeys();
+  private final Set<Outbox> awaitingRoom = new LinkedHashSet<>();
 
   /** By node; empty until a leader has been busy. */
   private final Map<Integer, Linger> lingers = new HashMap<>();
@@ -198,7 +202,7 @@ final class Transmitter {
     // Lingering is no silence.
     outbox.progressAt = outbox.lastFlying() == null ? now : outbox.progressAt;
     boolean timed = false;
-    while (outbox.mayLaunch() && (pace == null || pace.take(outbox, now))) {
+    while (outbox.mayLaunch() && findsRoom(outbox) && (pace == null || pace.take(outbox, now))) {
       Send ahead = outbox.lastFlying();
       Send send = outbox.launch();
       if (!frame.hasRoomFor(send.record.length)) {
@@ -231,6 +235,22 @@ final class Transmitter {
       }
       send.resent = true;
     }
+  }
+
+  /** If its link is full, it is pumped again soon. */
+  private boolean findsRoom(Outbox outbox) {
+    if (outbox.link.hasRoom()) {
+      return true;
+    } else if (awaitingRoom.isEmpty()) {
+      loop.schedule(ROOM_POLL_NANOS, this::pumpAwaitingRoom);
+    }
+    awaitingRoom.add(outbox);
+    return false;
+  }
+
+  private void pumpAwaitingRoom() {
+    awaitingRoom.forEach(this::pump);
+    awaitingRoom.clear();
   }
 
   private void sendFrame(Link link, int node) {
