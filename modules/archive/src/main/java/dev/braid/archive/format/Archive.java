@@ -1,5 +1,6 @@
 package dev.braid.archive.format;
 
+import java.util.OptionalLong;
 import dev.braid.archive.store.Store;
 import java.time.Instant;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  * TOPIC/manifests/THOUSANDS/NUMBER
  * TOPIC/indexes/FIRST-LAST-OLDEST-NEWEST
  * TOPIC/expired/MANIFESTS-NEWEST
+ * TOPIC/expired/MANIFESTS-NEWEST-SPARED
  * </pre>
  */
 public final class Archive {
@@ -153,7 +155,13 @@ public final class Archive {
         .orElse(new Expired(0, 0));
   }
 
-  public void add(Expired expired) {
+  /** The manifest from which on no restore needs what has expired, if the expiry recorded that. */
+  public OptionalLong sparedBy(Expired expired) {
+    return numbersIn(EXPIRED, 3).stream().filter(it -> it[0] >= expired.manifests).mapToLong(it -> it[2]).min();
+  }
+
+  public void add(Expired expired, long spared) {
+    create(EXPIRED + "/" + name(expired.manifests, expired.newestMillis, spared), new byte[0]);
     create(EXPIRED + "/" + name(expired.manifests, expired.newestMillis), new byte[0]);
   }
 

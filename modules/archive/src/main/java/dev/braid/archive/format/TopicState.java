@@ -10,7 +10,7 @@ import java.util.Optional;
  * What a restore needs besides messages. Every offset in it may be too low, and none is too high.
  *
  * @param version that of the cluster's metadata
- * @param listed the lanes that the metadata has
+ * @param listed the lanes that the metadata has, and retired ones whose heirs have yet to be seen
  * @param unlisted the archived lanes that it lacks: nearly always because they are retired
  * @param expired how far retention has come
  */
@@ -40,5 +40,6 @@ public record TopicState(
       List<Offsets.Row> handled,
       List<Long> parked) {}
 
+  /** The topic is empty if no copier was allowed to see it. */
   public record DeadLetters(String topic, int attempts) {}
 }

@@ -19,8 +19,9 @@ public final class ArchiveExpiry {
    * it deleted.
    */
   public static long run(Archive archive, long beforeMillis) {
+    Manifest newest = archive.newest();
     // The manifest before the first that is needed shows a restore that it needs no others.
-    long kept = new RestorePlan(archive, archive.newest(), Scope.RETAINED).firstManifest() - 1;
+    long kept = new RestorePlan(archive, newest, Scope.RETAINED).firstManifest() - 1;
     Archive.Expired expired = archive.expired();
     List<Index> doomed = new ArrayList<>();
     for (Index index : archive.indexes()) {
@@ -36,7 +37,7 @@ public final class ArchiveExpiry {
       }
     }
     if (!doomed.isEmpty()) {
-      archive.add(expired);
+      archive.add(expired, newest.number());
     }
     return doomed.stream().mapToLong(index -> delete(archive, index)).sum();
   }

@@ -1,5 +1,6 @@
 package dev.braid.archive.restore;
 
+import dev.braid.protocol.wire.Problem;
 import dev.braid.archive.format.Archive;
 import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.TopicState;
@@ -85,7 +86,7 @@ public final class Restore {
     for (TopicState.Group group : plan.groups()) {
       group
           .deadLetters()
-          .ifPresent(it -> admin.setDeadLetters(draft, group.name(), it.topic(), it.attempts()));
+          .ifPresent(it -> setDeadLetters(group.name(), it));
       if (group.passesStuck()) {
         admin.passStuck(draft, group.name(), true);
       }
@@ -93,6 +94,23 @@ public final class Restore {
         admin.limitGroup(
             draft, group.name(), Optional.of(Duration.ofMillis(group.hold().maxLagMillis())));
       }
+    }
+  }
+
+  /** Without them a failing message only waits, which is no reason to go without the topic. */
+  private void setDeadLetters(String group, TopicState.DeadLetters policy) {
+    String without = "group {} is restored without dead letters, so set them with 'group alter': {}";
+    if (policy.topic().isEmpty()) {
+      LOG.warn(without, group, "no copier was allowed to see their topic");
+      return;
+    }
+    try {
+      admin.setDeadLetters(draft, group, policy.topic(), policy.attempts());
+    } catch (BraidException e) {
+      if (e.code() != Problem.Code.DENIED && e.code() != Problem.Code.INVALID) {
+        throw e;
+      }
+      LOG.warn(without, group, e.getMessage());
     }
   }
 

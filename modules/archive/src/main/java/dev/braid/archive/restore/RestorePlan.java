@@ -1,5 +1,9 @@
 package dev.braid.archive.restore;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Optional;
+import java.util.OptionalLong;
 import dev.braid.archive.format.Archive;
 import dev.braid.archive.format.ArchiveException;
 import dev.braid.archive.format.Manifest;
@@ -50,8 +54,13 @@ public final class RestorePlan {
     if (scope == Scope.UNHANDLED && groups.isEmpty()) {
       throw new IllegalArgumentException("the topic had no group, so no message was unhandled");
     }
-    long oldest = archive.expired().manifests();
-    long needed = firstNeeded(oldest);
+    Archive.Expired expired = archive.expired();
+ long oldest = expired.manifests();
+    long needed = firstNeeded();
+    if (oldest > 0 && (needed == oldest || groups.stream().anyMatch(it -> lacksParked(it, expired)))) {
+      throw new ArchiveException(
+          "manifest " + manifest.number() + " of " + archive + " needs messages that have expired: restore a later one");
+    }
     this.first = scope == Scope.ALL ? oldest : needed;
     this.parked =
         groups.stream()
@@ -75,22 +84,38 @@ public final class RestorePlan {
     return messages;
   }
 
-  private long firstNeeded(long oldest) {
+  private long firstNeeded() {
     List<Boundary> boundaries =
         scope == Scope.UNHANDLED ? ofGroups() : List.of(Boundary.ofRetention(manifest));
-    long needed =
-        archive.firstManifest(
+    return archive.firstManifest(
             manifest.number(),
             earlier -> !boundaries.stream().allMatch(it -> it.hasPassed(earlier)));
-    if (needed == oldest && oldest > 0) {
-      throw new ArchiveException(
-          "manifest "
-              + manifest.number()
-              + " of "
-              + archive
-              + " needs messages that have expired: restore a later one");
+  }
+
+  /** Whether one of its sub-keys was parked already as it passed the messages that have expired. */
+  private boolean lacksParked(TopicState.Group group, Archive.Expired expired) {
+    OptionalLong spared = archive.sparedBy(expired);
+    if (group.parked().isEmpty() || manifest.number() >= spared.orElse(Long.MAX_VALUE)) {
+      return false;
     }
-    return needed;
+    Manifest oldest = archive.manifest(expired.manifests(), manifest);
+    long passing =
+        archive.firstManifest(
+            manifest.number() - 1,
+            it -> sameIn(it, group).map(then -> Boundary.of(it, then)).orElseGet(() -> Boundary.ofRetention(it)).hasPassed(oldest));
+    Set<Long> doubtful = parkedIn(archive.manifest(passing, manifest), group);
+    if (spared.isEmpty()) { // An earlier release's expiry spared what was parked then.
+      doubtful.removeAll(parkedIn(archive.newest(), group));
+    }
+    return group.parked().stream().anyMatch(doubtful::contains);
+  }
+
+  private static Set<Long> parkedIn(Manifest other, TopicState.Group group) {
+    return new HashSet<>(sameIn(other, group).map(TopicState.Group::parked).orElse(List.of()));
+  }
+
+  private static Optional<TopicState.Group> sameIn(Manifest other, TopicState.Group group) {
+    return other.topic().groups().stream().filter(it -> it.id() == group.id()).findAny();
   }
 
   private List<Boundary> ofGroups() {

@@ -34,6 +34,9 @@ final class Keeper implements PageSink {
   private Manifest last;
   private SlicePages lastReceipts;
 
+  /** When it last found another keeper's observations. Its own earlier ones may be older. */
+  private long overtakenNanos = System.nanoTime();
+
   Keeper(
       Archive archive, Supplier<Optional<Observation>> observations, Consumer<Manifest> written) {
     this.archive = archive;
@@ -50,7 +53,7 @@ final class Keeper implements PageSink {
     if (lastReceipts == null
         || lastReceipts.lane() != part.lane()
         || lastReceipts.to() != part.from()) {
-      last = archive.newest(); // Another keeper has had the receipts between.
+      readNewest(); // Another keeper has had the receipts between.
     }
     requireGroup(part.group(), last.start().keeperGroup());
     List<DataObject> objects =
@@ -61,7 +64,7 @@ final class Keeper implements PageSink {
     long millis = timeOf(part);
     Manifest next = next(objects, observation, millis);
     while (isNews(next) && !add(next)) {
-      last = archive.newest();
+      readNewest();
       requireGroup(part.group(), last.start().keeperGroup());
       next = next(objects, observation, millis);
     }
@@ -70,6 +73,14 @@ final class Keeper implements PageSink {
       written.accept(next);
     }
     lastReceipts = part;
+  }
+
+  private void readNewest() {
+    Manifest newest = archive.newest();
+    if (last != null && !newest.topic().equals(last.topic())) {
+      overtakenNanos = System.nanoTime();
+    }
+    last = newest;
   }
 
   private boolean add(Manifest next) {
@@ -137,7 +148,7 @@ final class Keeper implements PageSink {
     repeated.forEach(new Repeats(archive, last, listed)::require);
     long number = last.number() + 1;
     TopicState topic =
-        observation.map(it -> it.update(last.topic(), archived, number)).orElse(last.topic());
+        observation.filter(it -> it.beganAfter(overtakenNanos)).map(it -> it.update(last.topic(), archived, number)).orElse(last.topic());
     return new Manifest(last.start(), number, millis, listed, archived.rows(), topic);
   }
 

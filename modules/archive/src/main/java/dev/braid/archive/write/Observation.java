@@ -1,5 +1,8 @@
 package dev.braid.archive.write;
 
+import dev.braid.protocol.model.DeadLetterPolicy;
+import dev.braid.protocol.model.TopicRole;
+import java.util.ArrayList;
 import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.TopicState;
 import dev.braid.client.Admin;
@@ -33,8 +36,10 @@ final class Observation {
   private final TopicInfo topic;
   private final List<NodeReport.OfLane> lanes;
   private final Set<Long> listed;
+  private final long beganNanos;
 
-  Observation(ClusterView view, TopicInfo topic, List<NodeReport.OfLane> lanes) {
+  Observation(long beganNanos, ClusterView view, TopicInfo topic, List<NodeReport.OfLane> lanes) {
+ this.beganNanos = beganNanos;
     this.view = view;
     this.topic = topic;
     this.lanes = lanes;
@@ -55,13 +60,24 @@ final class Observation {
   }
 
   static Observation take(Admin admin, ClusterView view, TopicInfo topic) {
-    return new Observation(
+    return new Observation(System.nanoTime(),
         view,
         topic,
         admin.inspect(view).stream()
             .flatMap(it -> it.lanes().stream())
             .filter(it -> it.topic() == topic.id())
             .toList());
+  }
+
+  boolean beganAfter(long nanos) {
+    return beganNanos - nanos > 0;
+  }
+
+  /** A group that has parked sub-keys, or may have. */
+  Optional<GroupInfo> parking() {
+    return groups()
+        .filter(it -> mayHideParked(it) || cursorsOf(it).stream().anyMatch(cursor -> !cursor.parked().isEmpty()))
+        .findFirst();
   }
 
   /** The state for a manifest. Lanes that are long retired are dropped, from the offsets too. */
@@ -82,27 +98,38 @@ final class Observation {
                         || !complete
                         || isReported(it.lane()))
             .toList();
-    Set<Long> kept = new HashSet<>(listed);
+    // A group has not handled all that has expired, so a lane waits until its heirs have been seen.
+    Set<Long> live = new TreeSet<>(listed);
+    if (groups().anyMatch(this::mayHideParked)) {
+      live.addAll(before.listed());
+    }
+    Set<Long> kept = new HashSet<>(live);
     unlisted.forEach(it -> kept.add(it.lane()));
     archived.retain(kept);
 
-    Offsets expired = expiredSince(before);
+    // A switch deletes the old site's groups, and retention there then drops what they were owed.
+    boolean isFenced = topic.role() == TopicRole.FENCED;
+    Offsets expired = isFenced ? Offsets.of(before.expired()) : expiredSince(before, live);
     expired.retain(kept);
     List<TopicState.Group> groups =
-        view.groups().stream()
-            .filter(it -> it.topic() == topic.id() && CopyKind.of(it, view).isEmpty())
+        groups()
             .map(
                 it ->
                     update(
                         it,
                         before.groups().stream().filter(old -> old.id() == it.id()).findAny(),
                         kept))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (isFenced) {
+      before.groups().stream()
+          .filter(old -> groups().noneMatch(it -> it.name().equals(old.name())))
+          .forEach(groups::add);
+    }
     return new TopicState(
         view.version(),
         topic.startingLanes(),
         topic.settings(),
-        List.copyOf(listed),
+        List.copyOf(live),
         unlisted,
         expired.rows(),
         groups);
@@ -111,15 +138,16 @@ final class Observation {
   /**
    * A lane that the metadata no longer lists is retired, unless the controller had only lost it.
    */
-  private Offsets expiredSince(TopicState before) {
+  private Offsets expiredSince(TopicState before, Set<Long> live) {
     Set<Long> present = new HashSet<>(reported());
-    present.addAll(listed);
+    present.addAll(live);
     Offsets expired =
         Offsets.of(
             before.expired().stream()
                 .filter(it -> it.offset() != Offsets.FINISHED || !present.contains(it.lane()))
                 .toList());
-    lanes.forEach(it -> expired.raise(it.lane(), Range.ALL, it.startOffset()));
+    Set<Long> doubtful = groups().flatMap(it -> mayHavePassedOn(it).stream()).collect(Collectors.toSet());
+    lanes.stream().filter(it -> !doubtful.contains(it.lane())).forEach(it -> expired.raise(it.lane(), Range.ALL, it.startOffset()));
     before.listed().stream()
         .filter(lane -> !present.contains(lane))
         .forEach(retired -> expired.raise(retired, Range.ALL, Offsets.FINISHED));
@@ -132,13 +160,13 @@ final class Observation {
    */
   private TopicState.Group update(
       GroupInfo group, Optional<TopicState.Group> before, Set<Long> kept) {
-    List<NodeReport.OfCursor> cursors = lanes.stream().flatMap(it -> cursorOf(group, it)).toList();
+    List<NodeReport.OfCursor> cursors = cursorsOf(group);
     Set<Long> parked = new TreeSet<>();
     cursors.forEach(cursor -> cursor.parked().forEach(it -> parked.add(it.subKey().position())));
     if (!isComplete() || cursors.stream().anyMatch(it -> !it.waitingFor().isEmpty())) {
       before.ifPresent(it -> parked.addAll(it.parked()));
     }
-    Set<Long> doubtful = group.deadLetters().isPresent() ? mayHavePassedOn(cursors) : Set.of();
+    Set<Long> doubtful = mayHavePassedOn(group);
     Offsets handled = Offsets.of(before.map(TopicState.Group::handled).orElse(List.of()));
     for (NodeReport.OfLane lane : lanes) {
       cursorOf(group, lane)
@@ -155,20 +183,42 @@ final class Observation {
         group.hold(),
         group
             .deadLetters()
-            .map(it -> new TopicState.DeadLetters(nameOf(it.topic()), it.attempts())),
+            .map(it -> new TopicState.DeadLetters(nameOf(it, before), it.attempts())),
         handled.rows(),
         List.copyOf(parked));
   }
 
-  /** The sealed lanes with a child that has not shown which parked sub-keys it has inherited. */
-  private Set<Long> mayHavePassedOn(List<NodeReport.OfCursor> cursors) {
-    Set<Long> reported = reported();
-    Set<Long> parents = sealedUnknownToTheView();
-    cursors.forEach(it -> parents.addAll(it.waitingFor()));
-    view.lanes().stream()
-        .filter(it -> !reported.contains(it.id()))
-        .forEach(it -> parents.addAll(it.parents()));
+  /** The sealed lanes whose heirs may not have shown which parked sub-keys they have. */
+  private Set<Long> mayHavePassedOn(GroupInfo group) {
+    Set<Long> parents = new HashSet<>();
+    if (mayHideParked(group)) {
+      lanes.stream().filter(NodeReport.OfLane::sealed).forEach(it -> parents.add(it.lane()));
+    } else if (group.deadLetters().isPresent()) {
+      cursorsOf(group).forEach(it -> parents.addAll(it.waitingFor()));
+    }
     return parents;
+  }
+
+  /** Whether a parked sub-key may be in a lane that was silent, or between two that answered. */
+  private boolean mayHideParked(GroupInfo group) {
+    if (group.deadLetters().isEmpty()) {
+      return false;
+    }
+    Set<Long> unfinished = new HashSet<>();
+    for (NodeReport.OfLane lane : lanes) {
+      cursorOf(group, lane)
+          .filter(it -> !it.waitingFor().isEmpty() || it.slices().stream().anyMatch(slice -> slice.offset() < lane.endOffset()))
+          .forEach(_ -> unfinished.add(lane.lane()));
+    }
+    return !isComplete() || !cursorsOf(group).stream().allMatch(it -> unfinished.containsAll(it.waitingFor()));
+  }
+
+  private Stream<GroupInfo> groups() {
+    return view.groups().stream().filter(it -> it.topic() == topic.id() && CopyKind.of(it, view).isEmpty());
+  }
+
+  private List<NodeReport.OfCursor> cursorsOf(GroupInfo group) {
+    return lanes.stream().flatMap(it -> cursorOf(group, it)).toList();
   }
 
   private static Stream<NodeReport.OfCursor> cursorOf(GroupInfo group, NodeReport.OfLane lane) {
@@ -194,7 +244,10 @@ final class Observation {
     return lanes.stream().anyMatch(it -> it.lane() == lane);
   }
 
-  private String nameOf(int topicId) {
-    return view.topics().stream().filter(it -> it.id() == topicId).findAny().orElseThrow().name();
+  /** The view has only the topics that this principal may see. */
+  private String nameOf(DeadLetterPolicy policy, Optional<TopicState.Group> before) {
+    return view.topics().stream().filter(it -> it.id() == policy.topic()).findAny().map(TopicInfo::name)
+        .or(() -> before.flatMap(TopicState.Group::deadLetters).map(TopicState.DeadLetters::topic))
+        .orElse("");
   }
 }

@@ -58,6 +58,7 @@ final class Opening {
     }
     ArchiveNames names = ArchiveNames.of(archive.topic(), identity.id());
     if (archive.findNewest().isEmpty()) {
+      requireNoneOwed(Observation.take(admin, view, topic), admin, names); // Before anything is made.
       createGroups(admin, names);
       archive.add(firstManifest(admin, identity, names));
     }
@@ -145,13 +146,25 @@ final class Opening {
             starts.rows(),
             List.of());
     ClusterView view = admin.cluster();
+    Observation observation = Observation.take(admin, view, topic);
+    requireNoneOwed(observation, admin, names);
     return new Manifest(
         startOf(view, identity, names, lanes.droppedMillis()),
         0,
         view.topic(names.receipts()).orElse(topic).createdMillis(),
         List.of(),
         starts.rows(),
-        Observation.take(admin, view, topic).update(empty, starts, 0));
+        observation.update(empty, starts, 0));
+  }
+
+  private static void requireNoneOwed(Observation observation, Admin admin, ArchiveNames names) {
+    Optional<GroupInfo> parking = observation.parking();
+    if (parking.isPresent() && new LiveLanes(admin, names.topic(), Query.ALL).droppedMillis() > 0) {
+      throw new ArchiveException(
+          "group " + parking.get().name()
+              + " may have parked sub-keys whose messages have expired. A restore would skip those:"
+              + " release them first, and see that every node answers this copier");
+    }
   }
 
   private static Manifest.Start startOf(

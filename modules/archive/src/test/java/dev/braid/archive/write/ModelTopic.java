@@ -235,7 +235,7 @@ final class ModelTopic implements Store {
             seals);
     observed =
         Optional.of(
-            new Observation(
+            new Observation(System.nanoTime(),
                 view,
                 TOPIC,
                 lanes.stream()

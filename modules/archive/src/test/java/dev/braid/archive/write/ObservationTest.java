@@ -62,6 +62,6 @@ class ObservationTest {
     var view =
         new ClusterView(
             1, version, List.of(), List.of(), List.of(TOPIC), List.of(), lanes, List.of());
-    state = new Observation(view, TOPIC, List.of()).update(state, archived, manifest);
+    state = new Observation(0, view, TOPIC, List.of()).update(state, archived, manifest);
   }
 }
