@@ -1,5 +1,8 @@
 package dev.braid.client;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Founder;
@@ -41,6 +44,10 @@ final class BlockingAdmin implements Admin {
   private static final Duration INSPECT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
 
+  /** For so long after a call to a leader has failed, other nodes carry the next ones. */
+  private static final Duration DETOUR = Duration.ofMinutes(1);
+
+  private final Map<Integer, Long> failedLeaders = new ConcurrentHashMap<>();
   private final Host host;
   private final Contact contact;
   private final Duration timeout;
@@ -293,13 +300,30 @@ final class BlockingAdmin implements Admin {
   private <T extends Result> T callLeader(
       ClusterView view, Operation.OnLane operation, Class<T> type) {
     int leader = view.log(Ids.logOf(operation.lane())).map(LogInfo::leader).orElse(Ids.NO_NODE);
-    Contact first =
-        view.nodes().stream()
-            .filter(it -> it.id() == leader && it.up())
-            .map(it -> only(it.info().address()))
-            .findAny()
-            .orElse(contact);
-    return expect(await(start(first, operation, LEADER_TIMEOUT)), type);
+    Map<Integer, Address> others = new TreeMap<>();
+    view.nodes().stream().filter(it -> it.up()).forEach(it -> others.put(it.id(), it.info().address()));
+    Address address = others.remove(leader);
+    Long failedAt = failedLeaders.get(leader);
+    boolean goesRound = address != null && !others.isEmpty() && failedAt != null && System.nanoTime() - failedAt < DETOUR.toNanos();
+    Result result =
+        await(
+            goesRound
+                ? startRound(address, contact.withSeeds(List.copyOf(others.values())), operation)
+                : start(address == null ? contact : only(address), operation, LEADER_TIMEOUT));
+    if (result instanceof Result.Failed it && it.problem().code() == Problem.Code.UNAVAILABLE) {
+      // Its caller tries again, and that goes the other way.
+      if (goesRound) {
+        failedLeaders.remove(leader);
+      } else {
+        failedLeaders.put(leader, System.nanoTime());
+      }
+    }
+    return expect(result, type);
+  }
+
+  private CompletableFuture<Result> startRound(Address leader, Contact others, Operation operation) {
+    long limit = Waits.nanos(LEADER_TIMEOUT);
+    return start(end -> Call.start(host, others, operation, limit, end).avoiding(leader)::cancel);
   }
 
   @Override

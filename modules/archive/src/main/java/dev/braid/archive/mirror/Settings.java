@@ -1,5 +1,7 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.protocol.wire.Problem;
+import dev.braid.client.BraidException;
 import dev.braid.client.Admin;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
@@ -11,12 +13,14 @@ import java.util.Optional;
 /** Gives a standby its source's settings and groups. */
 final class Settings {
   private final SiteTopic source;
+ private final SiteTopic standby;
   private final Admin admin;
   private final String topic;
   private final List<Runnable> changes = new ArrayList<>();
 
   private Settings(SiteTopic source, SiteTopic standby) {
     this.source = source;
+ this.standby = standby;
     this.admin = standby.admin();
     this.topic = standby.name();
   }
@@ -33,7 +37,7 @@ final class Settings {
     for (GroupInfo own : standby.groups()) {
       if (source.group(own.name()).isEmpty()) {
         it.changes.add(
-            () -> it.admin.followGroup(it.topic, own.name(), (int) own.followed(), true, true));
+            () -> it.delete(own));
       }
     }
     source.groups().forEach(group -> it.compare(group, standby.group(group.name())));
@@ -43,9 +47,11 @@ final class Settings {
 
   private void compare(GroupInfo group, Optional<GroupInfo> follower) {
     String name = group.name();
-    if (follower.filter(it -> it.followed() == group.id()).isEmpty()) {
+    Optional<GroupInfo> namesake = follower.filter(it -> followsAnEarlier(it, group));
+    if (namesake.isPresent() || follower.filter(it -> it.followed() == group.id()).isEmpty()) {
       changes.addFirst(
           () -> admin.followGroup(topic, name, group.id(), group.settings().strict(), false));
+      namesake.ifPresent(it -> changes.addFirst(() -> delete(it)));
       return;
     }
     GroupInfo own = follower.orElseThrow();
@@ -61,10 +67,23 @@ final class Settings {
         .deadLetters()
         .filter(it -> !attempts.equals(Optional.of(it.attempts())))
         .ifPresent(
-            it -> changes.add(() -> admin.setDeadLetters(topic, name, nameOf(it), it.attempts())));
+            it -> changes.add(() -> admin.setDeadLetters(topic, name, nameOf(it, source), it.attempts())));
   }
 
-  private String nameOf(DeadLetterPolicy policy) {
-    return source.view().only(it -> it.id() == policy.topic()).topics().getFirst().name();
+  /** A group never changes its dead-letter topic, so the source's has been made again. */
+  private boolean followsAnEarlier(GroupInfo follower, GroupInfo group) {
+    return follower.deadLetters().isPresent()
+        && !follower.deadLetters().map(it -> nameOf(it, standby)).equals(group.deadLetters().map(it -> nameOf(it, source)));
+  }
+
+  private void delete(GroupInfo follower) {
+    admin.followGroup(topic, follower.name(), (int) follower.followed(), true, true);
+  }
+
+  private static String nameOf(DeadLetterPolicy policy, SiteTopic site) {
+    return site.view().topics().stream().filter(it -> it.id() == policy.topic()).findAny()
+        .orElseThrow(() -> new BraidException(new Problem(Problem.Code.INVALID,
+            "the mirror may not administer a dead-letter topic of " + site.name())))
+        .name();
   }
 }

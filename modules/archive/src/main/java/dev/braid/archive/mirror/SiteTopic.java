@@ -67,11 +67,11 @@ record SiteTopic(Admin admin, ClusterView view, TopicInfo topic) {
         .findAny();
   }
 
-  /** The copiers' groups of the archives that have not ended. */
-  List<GroupInfo> archives() {
+  /** The copiers' groups of the archives, or mirrors, that have not ended. */
+  List<GroupInfo> copiers(CopyKind kind) {
     return view.groups().stream()
         .filter(it -> it.topic() == topic.id() && !it.isOvertaken())
-        .filter(it -> CopyKind.of(it, view).equals(Optional.of(CopyKind.ARCHIVE)))
+        .filter(it -> CopyKind.of(it, view).equals(Optional.of(kind)))
         .toList();
   }
 

@@ -1,5 +1,8 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.history.CopyKind;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.Span;
@@ -22,6 +25,7 @@ import java.util.stream.Collectors;
  * is cut short at any point, it can be run again. {@code mirror.pml} is the model.
  */
 public final class Switchover {
+  private static final Logger LOG = LoggerFactory.getLogger(Switchover.class);
   private static final Duration POLL = Duration.ofMillis(50);
 
   /** Writes are not stopped until the copiers and the workers can catch up in this time. */
@@ -82,6 +86,8 @@ public final class Switchover {
         "The switch is done, but delete the groups of " + source.name(),
         // Or a worker that was frozen, and wakes, would handle what the other site does.
         () -> source.groups().forEach(it -> source.admin().deleteGroup(source.name(), it.name())));
+    source.copiers(CopyKind.MIRROR).stream().filter(it -> it.id() != copiers.id())
+        .forEach(it -> LOG.warn("group {} stays at the old site, as another mirror's", it.name()));
     return pause;
   }
 
@@ -175,7 +181,7 @@ public final class Switchover {
    */
   private Optional<String> unarchivedOf(List<Span> messages) {
     source = source.refreshed();
-    return behindOn(messages, source.archives()).stream()
+    return behindOn(messages, source.copiers(CopyKind.ARCHIVE)).stream()
         .findFirst()
         .map(
             it ->

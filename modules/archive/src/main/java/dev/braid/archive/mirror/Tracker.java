@@ -27,6 +27,9 @@ final class Tracker {
   /** A search is dear, so it waits until a group has stood still for so many rounds. */
   private static final int STILL_ROUNDS = 2;
 
+  /** A quiet lane's messages age only as it is told, so often, that it is still followed. */
+  private static final int AGEING_ROUNDS = 10;
+
   private static final int CONCURRENT_CALLS = 16;
   private static final int LANES_PER_CALL = 100;
 
@@ -34,6 +37,7 @@ final class Tracker {
   private final OwedSearch search;
   private SiteTopic source;
   private SiteTopic standby;
+ private long rounds;
 
   /** How many rounds in a row have had each. */
   private Map<Placement.Doubt, Integer> doubts = Map.of();
@@ -68,8 +72,9 @@ final class Tracker {
     // Moving one group lets retention drop messages, so every other must hold them first.
     List<LaneState> lanes = copies.lanes().values().stream().filter(this::hasEveryGroup).toList();
     List<StandbyWrite> writes = new ArrayList<>(longRetired(copies, first));
+    boolean ages = rounds++ % AGEING_ROUNDS == 0;
     for (LaneState lane : lanes) {
-      if (whole && lane.followed() < lane.end()) {
+      if (whole && (lane.followed() < lane.end() || (ages && lane.start() < lane.end()))) {
         writes.add(new StandbyWrite.Followed(lane.lane(), lane.end()));
       }
     }

@@ -1,5 +1,6 @@
 package dev.braid.broker.group;
 
+import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
@@ -475,6 +476,11 @@ public final class DeliveryManager {
     return deliveriesOf(parent.id()).stream()
         .flatMap(delivery -> balancer.allot(delivery, range, messagesPerSecond).stream())
         .toList();
+  }
+
+  /** The group skips all before this offset. It is exact soon after it is first asked for. */
+  public long startOf(Lane lane, Cursor cursor) {
+    return deliveriesOf(lane.id()).stream().filter(it -> it.group.id() == cursor.group()).mapToLong(it -> it.groupLane.start.offset()).sum();
   }
 
   public List<NodeReport.OfCursor> report(Lane lane) {

@@ -425,9 +425,10 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
   }
 
   NodeReport.OfCursor report() {
+ long start = groupLane.start.offset();
     List<NodeReport.OfSlice> slices =
         senders.stream()
-            .map(sender -> new NodeReport.OfSlice(sender.range, sender.handled(), sender.worker))
+            .map(it -> new NodeReport.OfSlice(it.range, Math.max(start, it.handled()), it.worker))
             .toList();
     List<NodeReport.OfStuck> stuck = failures.report();
     return new NodeReport.OfCursor(

@@ -1,5 +1,7 @@
 package dev.braid.broker.intake;
 
+import dev.braid.broker.lane.Cursor;
+import java.util.function.ToLongBiFunction;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.StandbyLanes;
@@ -61,11 +63,11 @@ public final class StandbyIntake {
             new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic is fenced at this site"));
   }
 
-  public Result answerTo(Operation.OnLog question) {
+  public Result answerTo(Operation.OnLog question, ToLongBiFunction<Lane, Cursor> starts) {
     return switch (question) {
       case Operation.ExportNumbers export -> numbers(export, PRODUCERS_PER_PAGE);
       case Operation.InspectLanes _ ->
-          new Result.LaneStates(StandbyLanes.stateOf(context.lanes(), question.topic()));
+          new Result.LaneStates(StandbyLanes.stateOf(context.lanes(), question.topic(), starts));
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.broker.lane;
 
+import java.util.function.ToLongBiFunction;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.HistoryStamps;
@@ -140,6 +141,7 @@ public final class StandbyLanes {
     Lane lane = laneOf(followed.lane());
     if (lane != null) {
       lane.followed = Math.max(lane.followed, Math.min(followed.offset(), lane.end()));
+      lane.followedUptimeMillis = lanes.clock().uptimeMillis();
     }
   }
 
@@ -173,8 +175,8 @@ public final class StandbyLanes {
     return new WatermarkTable().newsIn(page, owner -> owner != OWNER);
   }
 
-  /** Of any topic. */
-  public static LogState stateOf(Lanes lanes, int topic) {
+  /** Of any topic. A group is reported no earlier than its start, since it skips all before that. */
+  public static LogState stateOf(Lanes lanes, int topic, ToLongBiFunction<Lane, Cursor> starts) {
     List<LogState.Copied> copied = new ArrayList<>();
     if (lanes.catalog().isStandby(topic)) {
       for (var source : lanes.namedProducers().table().of(topic).entrySet()) {
@@ -189,12 +191,12 @@ public final class StandbyLanes {
     return new LogState(
         lanes.all().stream()
             .filter(it -> it.info().topic() == topic)
-            .map(it -> stateOf(lanes, it))
+            .map(it -> stateOf(lanes, it, starts))
             .toList(),
         copied);
   }
 
-  private static LaneState stateOf(Lanes lanes, Lane lane) {
+  private static LaneState stateOf(Lanes lanes, Lane lane, ToLongBiFunction<Lane, Cursor> starts) {
     return new LaneState(
         lane.id(),
         lane.info().range(),
@@ -202,15 +204,15 @@ public final class StandbyLanes {
         lane.end(),
         isStandby(lanes, lane),
         lane.followed,
-        lane.cursors().stream().map(StandbyLanes::stateOf).toList());
+        lane.cursors().stream().map(it -> stateOf(it, starts.applyAsLong(lane, it))).toList());
   }
 
-  private static LaneState.OfGroup stateOf(Cursor cursor) {
+  private static LaneState.OfGroup stateOf(Cursor cursor, long start) {
     Parking parking = cursor.parking();
     return new LaneState.OfGroup(
         cursor.group(),
         cursor.slices().stream()
-            .map(it -> new StandbyWrite.Reached(it.range(), it.offset()))
+            .map(it -> new StandbyWrite.Reached(it.range(), Math.max(start, it.offset())))
             .toList(),
         parking.subKeys().stream()
             .filter(_ -> !parking.inherited())

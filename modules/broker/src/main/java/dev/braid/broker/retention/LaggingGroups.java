@@ -75,12 +75,13 @@ final class LaggingGroups {
   /** Whether retention would drop a message that the group has been owed for too long. */
   private boolean isOverLimit(GroupInfo group) {
     Lanes lanes = context.lanes();
-    long now = context.clock().now().uptimeMillis();
+    List<Lane> read = lanes.all().stream().filter(it -> it.cursor(group.id()) != null).toList();
+    long uptime = context.clock().now().uptimeMillis();
+    long now = read.stream().mapToLong(it -> it.agedUntil(uptime)).max().orElse(0);
     long owedBefore = now - group.hold().maxLagMillis();
     if (lanes.adoptedUptimeMillis(group.id()) >= owedBefore) {
       return false;
     }
-    List<Lane> read = lanes.all().stream().filter(it -> it.cursor(group.id()) != null).toList();
     List<Run.Summary> overdue =
         read.stream()
             .flatMap(lane -> lane.runOwedTo(group.id()).stream())

@@ -75,6 +75,12 @@ public final class Call implements Link.Listener {
     return call;
   }
 
+  /** If it is sent to this node, the one that sends it carries it there. */
+  public Call avoiding(Address node) {
+    unreachable.add(node);
+    return this;
+  }
+
   /** Makes no further attempt, and does not call back. What it has sent may still take effect. */
   public void cancel() {
     cancelled = true;

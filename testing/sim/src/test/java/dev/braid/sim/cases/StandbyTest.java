@@ -1,5 +1,6 @@
 package dev.braid.sim.cases;
 
+import dev.braid.protocol.model.GroupInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
@@ -110,6 +111,32 @@ class StandbyTest {
     write(new StandbyWrite.Followed(lane().id(), 10));
     shop.run(30);
     assertThat(stored()).isEmpty();
+  }
+
+  @Test
+  void nothingAgesWhileNoMirrorFollowsTheSource() {
+    shop.admin.createTopic(STANDBY, 1, TopicSettings.DEFAULT.withRetention(Duration.ofSeconds(20)));
+    copy(0, 10);
+    write(new StandbyWrite.Followed(lane().id(), 10));
+    shop.run(90);
+    assertThat(stored()).isEqualTo(numbers(0, 10));
+    write(new StandbyWrite.Followed(lane().id(), 10));
+    shop.run(30);
+    assertThat(stored()).isEmpty();
+  }
+
+  @Test
+  void aGroupIsOvertakenOnlyWhileAMirrorFollowsIt() {
+    shop.admin.createTopic(STANDBY, 1, TopicSettings.DEFAULT.withRetention(Duration.ofSeconds(20)));
+    shop.admin.call(new Operation.FollowGroup(STANDBY, "fraud", 7, true, false));
+    shop.admin.call(new Operation.LimitGroup(STANDBY, "fraud", 20_000));
+    copy(0, 10);
+    write(new StandbyWrite.Followed(lane().id(), 10));
+    shop.run(90);
+    assertThat(shop.admin.view().groups()).noneMatch(GroupInfo::isOvertaken);
+    write(new StandbyWrite.Followed(lane().id(), 10));
+    shop.run(30);
+    assertThat(shop.admin.view().groups()).anyMatch(GroupInfo::isOvertaken);
   }
 
   @Test
