@@ -1,8 +1,5 @@
 package dev.braid.client;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Founder;
@@ -33,9 +30,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -301,10 +301,16 @@ final class BlockingAdmin implements Admin {
       ClusterView view, Operation.OnLane operation, Class<T> type) {
     int leader = view.log(Ids.logOf(operation.lane())).map(LogInfo::leader).orElse(Ids.NO_NODE);
     Map<Integer, Address> others = new TreeMap<>();
-    view.nodes().stream().filter(it -> it.up()).forEach(it -> others.put(it.id(), it.info().address()));
+    view.nodes().stream()
+        .filter(it -> it.up())
+        .forEach(it -> others.put(it.id(), it.info().address()));
     Address address = others.remove(leader);
     Long failedAt = failedLeaders.get(leader);
-    boolean goesRound = address != null && !others.isEmpty() && failedAt != null && System.nanoTime() - failedAt < DETOUR.toNanos();
+    boolean goesRound =
+        address != null
+            && !others.isEmpty()
+            && failedAt != null
+            && System.nanoTime() - failedAt < DETOUR.toNanos();
     Result result =
         await(
             goesRound
@@ -321,7 +327,8 @@ final class BlockingAdmin implements Admin {
     return expect(result, type);
   }
 
-  private CompletableFuture<Result> startRound(Address leader, Contact others, Operation operation) {
+  private CompletableFuture<Result> startRound(
+      Address leader, Contact others, Operation operation) {
     long limit = Waits.nanos(LEADER_TIMEOUT);
     return start(end -> Call.start(host, others, operation, limit, end).avoiding(leader)::cancel);
   }

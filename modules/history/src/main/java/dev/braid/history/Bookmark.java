@@ -1,6 +1,8 @@
 package dev.braid.history;
 
+import dev.braid.protocol.codec.Since;
 import java.util.List;
+import java.util.Optional;
 
 /** How far one query has been read. Readers keep it in step with what they have given. */
 public final class Bookmark {
@@ -10,6 +12,8 @@ public final class Bookmark {
    * @param clusterId with {@code topic}, what it is a bookmark in; or 0 before the first read
    * @param manifest the first of an archive's manifests that has not been read whole
    * @param inManifest how many of that manifest's messages have been read
+   * @param archive the ID of the archive that those numbers are of
+   * @param skippedLanes whether it has passed retired lanes that {@code given} does not name
    */
   public record Image(
       long clusterId,
@@ -18,7 +22,9 @@ public final class Bookmark {
       long droppedMillis,
       long manifest,
       long inManifest,
-      List<Offsets.Row> given) {}
+      List<Offsets.Row> given,
+      @Since(5) Optional<Integer> archive,
+      @Since(5) boolean skippedLanes) {}
 
   private final Query query;
   private final Offsets given;
@@ -27,9 +33,11 @@ public final class Bookmark {
   private long droppedMillis;
   private long manifest;
   private long inManifest;
+  private Optional<Integer> archive;
+  private boolean skippedLanes;
 
   public Bookmark(Query query) {
-    this(new Image(0, 0, query, 0, 0, 0, List.of()));
+    this(new Image(0, 0, query, 0, 0, 0, List.of(), Optional.empty(), false));
   }
 
   public Bookmark(Image image) {
@@ -39,11 +47,22 @@ public final class Bookmark {
     droppedMillis = image.droppedMillis;
     manifest = image.manifest;
     inManifest = image.inManifest;
+    archive = image.archive;
+    skippedLanes = image.skippedLanes;
     given = Offsets.of(image.given);
   }
 
   public Image image() {
-    return new Image(clusterId, topic, query, droppedMillis, manifest, inManifest, given.rows());
+    return new Image(
+        clusterId,
+        topic,
+        query,
+        droppedMillis,
+        manifest,
+        inManifest,
+        given.rows(),
+        archive,
+        skippedLanes);
   }
 
   public Query query() {
@@ -65,6 +84,23 @@ public final class Bookmark {
     clusterId = otherCluster;
     topic = otherTopic;
     return isNew;
+  }
+
+  /** Ties it to one archive, since another's manifests have the same numbers. */
+  public void bindToArchive(int id) {
+    if (archive.filter(it -> it != id).isPresent()) {
+      throw new IllegalArgumentException(
+          "the bookmark has a place in another archive: go on with that, or use a new bookmark");
+    } else if (archive.isEmpty() && manifest == 0 && skippedLanes) {
+      throw new IllegalArgumentException(
+          "the bookmark was made without the archive, which may have older messages than those"
+              + " already given: go on with --archive '', or use a new bookmark");
+    }
+    archive = Optional.of(id);
+  }
+
+  public void noteSkippedLanes() {
+    skippedLanes = true;
   }
 
   /** The time of day up to which wanted messages may have expired before the first read; or 0. */

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -133,9 +134,26 @@ public final class LiveLanes {
         .toList();
   }
 
-  /** The parents of these lanes that retention has removed, or that have no wanted position. */
-  Set<Long> absentParents() {
-    return parents().stream().filter(id -> !located.containsKey(id)).collect(Collectors.toSet());
+  /** Whether retention has removed a lane, or it has no wanted position. */
+  boolean isAbsent(long lane) {
+    return !located.containsKey(lane);
+  }
+
+  /** Those that these lanes name. */
+  Stream<Long> absentAncestors() {
+    Stream<Long> earlier =
+        located.values().stream()
+            .flatMap(it -> it.extent.earlier().orElse(List.of()).stream())
+            .map(LaneExtent.Earlier::lane);
+    return Stream.concat(parents().stream(), earlier).filter(this::isAbsent);
+  }
+
+  /** No later message will have an earlier time of day. Empty before format 5. */
+  public OptionalLong timeMillis() {
+    return located.values().stream()
+        .filter(it -> it.extent.children().isEmpty() && it.extent.timeMillis() > 0)
+        .mapToLong(it -> it.extent.timeMillis())
+        .min();
   }
 
   /** Whether some of a lane's wanted positions were in a parent that retention has removed. */

@@ -4,15 +4,24 @@ import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
+import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Reads a query's messages from a running cluster, lane by lane and parents first, so each sub-key
  * is in order. It joins no group, commits nothing, and holds back no retention.
  */
 public final class LiveReader {
+  /** A running archive records within about two seconds that a lane has been retired. */
+  private static final Duration RETIREMENT_WAIT = Duration.ofSeconds(5);
+
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  private final Optional<Archived> archive;
   private final LiveLanes lanes;
   private final Bookmark bookmark;
   private final Offsets given;
@@ -20,7 +29,9 @@ public final class LiveReader {
   private long totalOffsets;
   private long readOffsets;
 
-  private LiveReader(LiveLanes lanes, Bookmark bookmark, Receiver receiver) {
+  private LiveReader(
+      Optional<Archived> archive, LiveLanes lanes, Bookmark bookmark, Receiver receiver) {
+    this.archive = archive;
     this.lanes = lanes;
     this.bookmark = bookmark;
     this.given = bookmark.given();
@@ -29,18 +40,29 @@ public final class LiveReader {
 
   /** Gives what lies between the bookmark and the lanes' ends. False if it was told to stop. */
   public static boolean read(LiveLanes lanes, Bookmark bookmark, Receiver receiver) {
-    return new LiveReader(lanes, bookmark, receiver).read();
+    return new LiveReader(Optional.empty(), lanes, bookmark, receiver).read();
+  }
+
+  /** Reads an archive first, and again at any gap. It throws if that lacks what has expired. */
+  public static boolean read(
+      Archived archive, LiveLanes lanes, Bookmark bookmark, Receiver receiver) {
+    return archive.catchUp()
+        && new LiveReader(Optional.of(archive), lanes, bookmark, receiver).read();
   }
 
   private boolean read() {
     List<LiveLanes.Located> all = lanes.parentsFirst();
-    if (bookmark.bindTo(lanes.clusterId(), lanes.topic().id())) {
+    boolean isNew = bookmark.bindTo(lanes.clusterId(), lanes.topic().id());
+    if (archive.isPresent() && !awaitAncestors(archive.get())) {
+      return false;
+    } else if (archive.isEmpty()) {
+      skipAncestors(isNew);
+    }
+    if (isNew) {
       bookmark.noteDropped(lanes.droppedMillis());
       all.forEach(it -> given.raise(it.id(), Range.ALL, it.extent().start()));
-    } else if (bookmark.manifest() == 0) { // No lane is retired before it is archived.
-      all.stream().filter(lanes::lacksAParent).forEach(this::checkParents);
     }
-    lanes.absentParents().forEach(parent -> given.raise(parent, Range.ALL, Offsets.FINISHED));
+    lanes.absentAncestors().forEach(it -> given.raise(it, Range.ALL, Offsets.FINISHED));
     for (LiveLanes.Located lane : all) {
       LaneExtent extent = lane.extent();
       if (extent.from() > extent.start()
@@ -52,14 +74,72 @@ public final class LiveReader {
     return all.stream().allMatch(this::read);
   }
 
-  private void checkParents(LiveLanes.Located child) {
-    Set<Long> absent = lanes.absentParents();
-    for (long parent : child.lane().parents()) {
-      if (absent.contains(parent) && given.lowest(parent, Range.ALL) != Offsets.FINISHED) {
-        receiver.onMissing("lane " + parent + ", offsets from " + given.lowest(parent, Range.ALL));
-        given.raise(parent, Range.ALL, Offsets.FINISHED);
+  private void skipAncestors(boolean isNew) {
+    Set<String> missing = new LinkedHashSet<>();
+    for (LiveLanes.Located child : lanes.parentsFirst()) {
+      List<String> unread = unreadBefore(child);
+      missing.addAll(unread);
+      if (!unread.isEmpty() && child.lane().epoch() > 1) {
+        bookmark.noteSkippedLanes();
       }
     }
+    if (!isNew) {
+      missing.forEach(receiver::onMissing);
+    }
+  }
+
+  /** False if it was told to stop. */
+  private boolean awaitAncestors(Archived archived) {
+    long began = System.nanoTime();
+    for (LiveLanes.Located child : lanes.parentsFirst()) {
+      while (!unreadBefore(child).isEmpty()
+          && !archived.hasGiven(unfinishedParentsOf(child), child.id(), lanes.rangeIn(child))) {
+        if (System.nanoTime() - began > RETIREMENT_WAIT.toNanos()) {
+          throw lacking(unreadBefore(child).getFirst());
+        }
+        LockSupport.parkNanos(POLL.toNanos());
+        if (!archived.catchUp()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private IllegalStateException lacking(String which) {
+    return new IllegalStateException(
+        "the cluster has dropped "
+            + which
+            + ", and "
+            + archive.orElseThrow()
+            + " does not show that it has those. It may be an old copy, or have no copier");
+  }
+
+  /** What a lane's retired ancestors may have had that was not given. */
+  private List<String> unreadBefore(LiveLanes.Located child) {
+    List<Long> parents = unfinishedParentsOf(child);
+    Range wanted = lanes.rangeIn(child);
+    if (parents.isEmpty()
+        || !lanes.lacksAParent(child)
+        || child.extent().bornMillis() < bookmark.query().fromMillis()) {
+      return List.of();
+    } else if (child.extent().earlier().isEmpty()) {
+      return parents.stream()
+          .map(it -> "lane " + it + ", offsets from " + given.lowest(it, wanted))
+          .toList();
+    }
+    List<Span> retired =
+        child.extent().earlier().orElseThrow().stream()
+            .filter(it -> lanes.isAbsent(it.lane()) && it.range().overlaps(wanted))
+            .map(it -> new Span(it.lane(), it.range().intersect(wanted), 0, it.end()))
+            .toList();
+    return given.ahead(retired).stream().map(Span::toString).toList();
+  }
+
+  private List<Long> unfinishedParentsOf(LiveLanes.Located child) {
+    return child.lane().parents().stream()
+        .filter(it -> lanes.isAbsent(it) && given.lowest(it, Range.ALL) != Offsets.FINISHED)
+        .toList();
   }
 
   private long nextIn(LiveLanes.Located lane) {
@@ -74,7 +154,14 @@ public final class LiveReader {
       }
       Optional<Page> page = lanes.search(lane, from, extent.to());
       long to = page.map(Page::to).orElseGet(() -> Math.min(extent.to(), lanes.startNow(lane)));
-      if (page.isEmpty()) {
+      if (page.isEmpty() && archive.isPresent()) {
+        if (!archive.get().catchUp()) {
+          return false;
+        } else if (nextIn(lane) == from) {
+          throw lacking(new Span(lane.id(), Range.ALL, from, to).toString());
+        }
+        continue;
+      } else if (page.isEmpty()) {
         receiver.onMissing(new Span(lane.id(), Range.ALL, from, to).toString());
       } else if (!give(page.get())) {
         return false;

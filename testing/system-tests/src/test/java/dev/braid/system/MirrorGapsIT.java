@@ -73,6 +73,8 @@ class MirrorGapsIT {
     }
 
     assertThat(release.fail(1, "mirror run pay" + sites, "")).contains("ledger has parked");
+    assertThat(release.fail(1, "archive run pay --seeds " + east.seeds(), ""))
+        .contains("release them first");
     east.admin.deleteGroup("pay", "ledger");
     assertThat(release.fail(1, "mirror run pay" + sites, "")).contains("audit fell further behind");
     assertThat(west.admin.cluster().topics()).isEmpty();

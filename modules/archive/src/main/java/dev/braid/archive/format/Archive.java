@@ -1,11 +1,11 @@
 package dev.braid.archive.format;
 
-import java.util.OptionalLong;
 import dev.braid.archive.store.Store;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -157,7 +157,10 @@ public final class Archive {
 
   /** The manifest from which on no restore needs what has expired, if the expiry recorded that. */
   public OptionalLong sparedBy(Expired expired) {
-    return numbersIn(EXPIRED, 3).stream().filter(it -> it[0] >= expired.manifests).mapToLong(it -> it[2]).min();
+    return numbersIn(EXPIRED, 3).stream()
+        .filter(it -> it[0] >= expired.manifests)
+        .mapToLong(it -> it[2])
+        .min();
   }
 
   public void add(Expired expired, long spared) {

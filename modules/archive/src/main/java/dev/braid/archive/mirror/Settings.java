@@ -1,10 +1,10 @@
 package dev.braid.archive.mirror;
 
-import dev.braid.protocol.wire.Problem;
-import dev.braid.client.BraidException;
 import dev.braid.client.Admin;
+import dev.braid.client.BraidException;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,14 +13,14 @@ import java.util.Optional;
 /** Gives a standby its source's settings and groups. */
 final class Settings {
   private final SiteTopic source;
- private final SiteTopic standby;
+  private final SiteTopic standby;
   private final Admin admin;
   private final String topic;
   private final List<Runnable> changes = new ArrayList<>();
 
   private Settings(SiteTopic source, SiteTopic standby) {
     this.source = source;
- this.standby = standby;
+    this.standby = standby;
     this.admin = standby.admin();
     this.topic = standby.name();
   }
@@ -36,8 +36,7 @@ final class Settings {
     }
     for (GroupInfo own : standby.groups()) {
       if (source.group(own.name()).isEmpty()) {
-        it.changes.add(
-            () -> it.delete(own));
+        it.changes.add(() -> it.delete(own));
       }
     }
     source.groups().forEach(group -> it.compare(group, standby.group(group.name())));
@@ -67,13 +66,18 @@ final class Settings {
         .deadLetters()
         .filter(it -> !attempts.equals(Optional.of(it.attempts())))
         .ifPresent(
-            it -> changes.add(() -> admin.setDeadLetters(topic, name, nameOf(it, source), it.attempts())));
+            it ->
+                changes.add(
+                    () -> admin.setDeadLetters(topic, name, nameOf(it, source), it.attempts())));
   }
 
   /** A group never changes its dead-letter topic, so the source's has been made again. */
   private boolean followsAnEarlier(GroupInfo follower, GroupInfo group) {
     return follower.deadLetters().isPresent()
-        && !follower.deadLetters().map(it -> nameOf(it, standby)).equals(group.deadLetters().map(it -> nameOf(it, source)));
+        && !follower
+            .deadLetters()
+            .map(it -> nameOf(it, standby))
+            .equals(group.deadLetters().map(it -> nameOf(it, source)));
   }
 
   private void delete(GroupInfo follower) {
@@ -81,9 +85,15 @@ final class Settings {
   }
 
   private static String nameOf(DeadLetterPolicy policy, SiteTopic site) {
-    return site.view().topics().stream().filter(it -> it.id() == policy.topic()).findAny()
-        .orElseThrow(() -> new BraidException(new Problem(Problem.Code.INVALID,
-            "the mirror may not administer a dead-letter topic of " + site.name())))
+    return site.view().topics().stream()
+        .filter(it -> it.id() == policy.topic())
+        .findAny()
+        .orElseThrow(
+            () ->
+                new BraidException(
+                    new Problem(
+                        Problem.Code.INVALID,
+                        "the mirror may not administer a dead-letter topic of " + site.name())))
         .name();
   }
 }

@@ -1,10 +1,8 @@
 package dev.braid.archive.mirror;
 
-import dev.braid.history.CopyKind;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
+import dev.braid.history.CopyKind;
 import dev.braid.history.Span;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
@@ -19,6 +17,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A planned switch: it fences the source, waits until the standby has all, and promotes that. If it
@@ -86,7 +86,8 @@ public final class Switchover {
         "The switch is done, but delete the groups of " + source.name(),
         // Or a worker that was frozen, and wakes, would handle what the other site does.
         () -> source.groups().forEach(it -> source.admin().deleteGroup(source.name(), it.name())));
-    source.copiers(CopyKind.MIRROR).stream().filter(it -> it.id() != copiers.id())
+    source.copiers(CopyKind.MIRROR).stream()
+        .filter(it -> it.id() != copiers.id())
         .forEach(it -> LOG.warn("group {} stays at the old site, as another mirror's", it.name()));
     return pause;
   }

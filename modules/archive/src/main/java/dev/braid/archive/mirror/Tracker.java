@@ -37,7 +37,7 @@ final class Tracker {
   private final OwedSearch search;
   private SiteTopic source;
   private SiteTopic standby;
- private long rounds;
+  private long rounds;
 
   /** How many rounds in a row have had each. */
   private Map<Placement.Doubt, Integer> doubts = Map.of();

@@ -40,8 +40,15 @@ public final class ArchiveReader {
 
   /** Gives what lies between the bookmark and the newest manifest. False if it was told to stop. */
   public static boolean read(Archive archive, Bookmark bookmark, Receiver receiver) {
-    Manifest newest = archive.newest();
+    return read(archive, archive.newest(), bookmark, receiver);
+  }
+
+  static boolean read(Archive archive, Manifest newest, Bookmark bookmark, Receiver receiver) {
     passExpired(archive.expired(), newest.start(), bookmark, receiver);
+    if (bookmark.manifest() > newest.number() + (bookmark.inManifest() == 0 ? 1 : 0)) {
+      throw new IllegalArgumentException(
+          "the bookmark is beyond the end of " + archive + ", which may be an old copy");
+    }
     var reader = new ArchiveReader(bookmark, receiver, newest.number());
     Query query = bookmark.query();
     boolean finished =
@@ -73,6 +80,7 @@ public final class ArchiveReader {
           "the bookmark was made without the archive, and its next messages may have expired"
               + " before that began: go on with --archive '', or use a new bookmark");
     }
+    bookmark.bindToArchive(start.identity().id());
     if (bookmark.manifest() < expired.manifests()) {
       if (!isNew && expired.newestMillis() >= bookmark.query().fromMillis()) {
         receiver.onMissing("manifests " + bookmark.manifest() + " to " + (expired.manifests() - 1));

@@ -1,5 +1,6 @@
 package dev.braid.archive.restore;
 
+import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.Archive;
 import dev.braid.archive.format.Index;
 import java.util.ArrayList;

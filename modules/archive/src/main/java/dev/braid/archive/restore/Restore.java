@@ -1,6 +1,5 @@
 package dev.braid.archive.restore;
 
-import dev.braid.protocol.wire.Problem;
 import dev.braid.archive.format.Archive;
 import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.TopicState;
@@ -10,6 +9,7 @@ import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -84,9 +84,7 @@ public final class Restore {
       }
     }
     for (TopicState.Group group : plan.groups()) {
-      group
-          .deadLetters()
-          .ifPresent(it -> setDeadLetters(group.name(), it));
+      group.deadLetters().ifPresent(it -> setDeadLetters(group.name(), it));
       if (group.passesStuck()) {
         admin.passStuck(draft, group.name(), true);
       }
@@ -99,7 +97,8 @@ public final class Restore {
 
   /** Without them a failing message only waits, which is no reason to go without the topic. */
   private void setDeadLetters(String group, TopicState.DeadLetters policy) {
-    String without = "group {} is restored without dead letters, so set them with 'group alter': {}";
+    String without =
+        "group {} is restored without dead letters, so set them with 'group alter': {}";
     if (policy.topic().isEmpty()) {
       LOG.warn(without, group, "no copier was allowed to see their topic");
       return;

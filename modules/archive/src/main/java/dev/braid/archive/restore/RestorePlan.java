@@ -1,9 +1,5 @@
 package dev.braid.archive.restore;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Optional;
-import java.util.OptionalLong;
 import dev.braid.archive.format.Archive;
 import dev.braid.archive.format.ArchiveException;
 import dev.braid.archive.format.Manifest;
@@ -16,7 +12,11 @@ import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -55,11 +55,16 @@ public final class RestorePlan {
       throw new IllegalArgumentException("the topic had no group, so no message was unhandled");
     }
     Archive.Expired expired = archive.expired();
- long oldest = expired.manifests();
+    long oldest = expired.manifests();
     long needed = firstNeeded();
-    if (oldest > 0 && (needed == oldest || groups.stream().anyMatch(it -> lacksParked(it, expired)))) {
+    if (oldest > 0
+        && (needed == oldest || groups.stream().anyMatch(it -> lacksParked(it, expired)))) {
       throw new ArchiveException(
-          "manifest " + manifest.number() + " of " + archive + " needs messages that have expired: restore a later one");
+          "manifest "
+              + manifest.number()
+              + " of "
+              + archive
+              + " needs messages that have expired: restore a later one");
     }
     this.first = scope == Scope.ALL ? oldest : needed;
     this.parked =
@@ -88,8 +93,7 @@ public final class RestorePlan {
     List<Boundary> boundaries =
         scope == Scope.UNHANDLED ? ofGroups() : List.of(Boundary.ofRetention(manifest));
     return archive.firstManifest(
-            manifest.number(),
-            earlier -> !boundaries.stream().allMatch(it -> it.hasPassed(earlier)));
+        manifest.number(), earlier -> !boundaries.stream().allMatch(it -> it.hasPassed(earlier)));
   }
 
   /** Whether one of its sub-keys was parked already as it passed the messages that have expired. */
@@ -102,7 +106,11 @@ public final class RestorePlan {
     long passing =
         archive.firstManifest(
             manifest.number() - 1,
-            it -> sameIn(it, group).map(then -> Boundary.of(it, then)).orElseGet(() -> Boundary.ofRetention(it)).hasPassed(oldest));
+            it ->
+                sameIn(it, group)
+                    .map(then -> Boundary.of(it, then))
+                    .orElseGet(() -> Boundary.ofRetention(it))
+                    .hasPassed(oldest));
     Set<Long> doubtful = parkedIn(archive.manifest(passing, manifest), group);
     if (spared.isEmpty()) { // An earlier release's expiry spared what was parked then.
       doubtful.removeAll(parkedIn(archive.newest(), group));

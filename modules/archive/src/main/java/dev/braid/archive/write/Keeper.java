@@ -148,7 +148,10 @@ final class Keeper implements PageSink {
     repeated.forEach(new Repeats(archive, last, listed)::require);
     long number = last.number() + 1;
     TopicState topic =
-        observation.filter(it -> it.beganAfter(overtakenNanos)).map(it -> it.update(last.topic(), archived, number)).orElse(last.topic());
+        observation
+            .filter(it -> it.beganAfter(overtakenNanos))
+            .map(it -> it.update(last.topic(), archived, number))
+            .orElse(last.topic());
     return new Manifest(last.start(), number, millis, listed, archived.rows(), topic);
   }
 

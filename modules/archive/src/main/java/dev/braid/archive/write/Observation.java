@@ -1,19 +1,19 @@
 package dev.braid.archive.write;
 
-import dev.braid.protocol.model.DeadLetterPolicy;
-import dev.braid.protocol.model.TopicRole;
-import java.util.ArrayList;
 import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.TopicState;
 import dev.braid.client.Admin;
 import dev.braid.history.CopyKind;
 import dev.braid.history.Offsets;
 import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,7 +39,7 @@ final class Observation {
   private final long beganNanos;
 
   Observation(long beganNanos, ClusterView view, TopicInfo topic, List<NodeReport.OfLane> lanes) {
- this.beganNanos = beganNanos;
+    this.beganNanos = beganNanos;
     this.view = view;
     this.topic = topic;
     this.lanes = lanes;
@@ -60,7 +60,8 @@ final class Observation {
   }
 
   static Observation take(Admin admin, ClusterView view, TopicInfo topic) {
-    return new Observation(System.nanoTime(),
+    return new Observation(
+        System.nanoTime(),
         view,
         topic,
         admin.inspect(view).stream()
@@ -76,7 +77,10 @@ final class Observation {
   /** A group that has parked sub-keys, or may have. */
   Optional<GroupInfo> parking() {
     return groups()
-        .filter(it -> mayHideParked(it) || cursorsOf(it).stream().anyMatch(cursor -> !cursor.parked().isEmpty()))
+        .filter(
+            it ->
+                mayHideParked(it)
+                    || cursorsOf(it).stream().anyMatch(cursor -> !cursor.parked().isEmpty()))
         .findFirst();
   }
 
@@ -146,8 +150,11 @@ final class Observation {
             before.expired().stream()
                 .filter(it -> it.offset() != Offsets.FINISHED || !present.contains(it.lane()))
                 .toList());
-    Set<Long> doubtful = groups().flatMap(it -> mayHavePassedOn(it).stream()).collect(Collectors.toSet());
-    lanes.stream().filter(it -> !doubtful.contains(it.lane())).forEach(it -> expired.raise(it.lane(), Range.ALL, it.startOffset()));
+    Set<Long> doubtful =
+        groups().flatMap(it -> mayHavePassedOn(it).stream()).collect(Collectors.toSet());
+    lanes.stream()
+        .filter(it -> !doubtful.contains(it.lane()))
+        .forEach(it -> expired.raise(it.lane(), Range.ALL, it.startOffset()));
     before.listed().stream()
         .filter(lane -> !present.contains(lane))
         .forEach(retired -> expired.raise(retired, Range.ALL, Offsets.FINISHED));
@@ -207,14 +214,19 @@ final class Observation {
     Set<Long> unfinished = new HashSet<>();
     for (NodeReport.OfLane lane : lanes) {
       cursorOf(group, lane)
-          .filter(it -> !it.waitingFor().isEmpty() || it.slices().stream().anyMatch(slice -> slice.offset() < lane.endOffset()))
+          .filter(
+              it ->
+                  !it.waitingFor().isEmpty()
+                      || it.slices().stream().anyMatch(slice -> slice.offset() < lane.endOffset()))
           .forEach(_ -> unfinished.add(lane.lane()));
     }
-    return !isComplete() || !cursorsOf(group).stream().allMatch(it -> unfinished.containsAll(it.waitingFor()));
+    return !isComplete()
+        || !cursorsOf(group).stream().allMatch(it -> unfinished.containsAll(it.waitingFor()));
   }
 
   private Stream<GroupInfo> groups() {
-    return view.groups().stream().filter(it -> it.topic() == topic.id() && CopyKind.of(it, view).isEmpty());
+    return view.groups().stream()
+        .filter(it -> it.topic() == topic.id() && CopyKind.of(it, view).isEmpty());
   }
 
   private List<NodeReport.OfCursor> cursorsOf(GroupInfo group) {
@@ -246,7 +258,10 @@ final class Observation {
 
   /** The view has only the topics that this principal may see. */
   private String nameOf(DeadLetterPolicy policy, Optional<TopicState.Group> before) {
-    return view.topics().stream().filter(it -> it.id() == policy.topic()).findAny().map(TopicInfo::name)
+    return view.topics().stream()
+        .filter(it -> it.id() == policy.topic())
+        .findAny()
+        .map(TopicInfo::name)
         .or(() -> before.flatMap(TopicState.Group::deadLetters).map(TopicState.DeadLetters::topic))
         .orElse("");
   }

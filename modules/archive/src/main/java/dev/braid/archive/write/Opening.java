@@ -58,7 +58,8 @@ final class Opening {
     }
     ArchiveNames names = ArchiveNames.of(archive.topic(), identity.id());
     if (archive.findNewest().isEmpty()) {
-      requireNoneOwed(Observation.take(admin, view, topic), admin, names); // Before anything is made.
+      requireNoneOwed(
+          Observation.take(admin, view, topic), admin, names); // Before anything is made.
       createGroups(admin, names);
       archive.add(firstManifest(admin, identity, names));
     }
@@ -161,7 +162,8 @@ final class Opening {
     Optional<GroupInfo> parking = observation.parking();
     if (parking.isPresent() && new LiveLanes(admin, names.topic(), Query.ALL).droppedMillis() > 0) {
       throw new ArchiveException(
-          "group " + parking.get().name()
+          "group "
+              + parking.get().name()
               + " may have parked sub-keys whose messages have expired. A restore would skip those:"
               + " release them first, and see that every node answers this copier");
     }

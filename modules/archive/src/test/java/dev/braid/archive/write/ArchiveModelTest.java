@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.archive.format.ArchiveException;
+import dev.braid.archive.format.Manifest;
 import dev.braid.archive.read.ArchiveReader;
 import dev.braid.archive.restore.ArchiveExpiry;
 import dev.braid.archive.restore.RestorePlan;
@@ -13,6 +14,7 @@ import dev.braid.history.Query;
 import dev.braid.history.Receiver;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.SubKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +30,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ArchiveModelTest {
+  private static final ParkedSubKey PARKED =
+      new ParkedSubKey(1, new SubKey("key1", "parked"), ParkedSubKey.State.PARKED, 0, 1, 0, "");
+
   static LongStream seeds() {
     return LongStream.range(0, 25);
   }
@@ -178,6 +183,46 @@ class ArchiveModelTest {
           .isEqualTo(bySubKey(topic.sent.subList(200, topic.sent.size())));
     }
     assertThatThrownBy(() -> read(topic, early, 1)).hasMessageContaining("manifests 0 to");
+  }
+
+  @Test
+  void aKeeperThatReturnsDoesNotUseItsOldObservation() {
+    ModelTopic topic = new ModelTopic(5);
+    topic.run(100);
+    topic.observe(0, 0);
+    Optional<Observation> old = topic.observed;
+    topic.keepBy(0);
+    Manifest last = topic.archive.newest();
+    topic.parked.add(PARKED);
+    topic.observeOnly(0, 0);
+    topic.keepBy(1);
+    assertThat(topic.archive.lastManifest()).isGreaterThan(last.number());
+
+    topic.observed = old;
+    topic.send("key0", "order0");
+    topic.copyAll();
+    topic.keepBy(0);
+    assertThat(topic.archive.newest().topic().groups()).allMatch(it -> it.parked().size() == 1);
+  }
+
+  @Test
+  void aManifestIsRefusedOnceAParkedSubKeysMessagesHaveExpired() {
+    ModelTopic topic = new ModelTopic(6);
+    topic.send("key1", "parked");
+    topic.run(600);
+    topic.parked.add(PARKED);
+    topic.observe(200, 0);
+    Manifest whileParked = topic.archive.newest();
+    topic.parked.clear();
+    topic.observe(200, 0);
+    assertThat(ArchiveExpiry.run(topic.archive, Long.MAX_VALUE)).isPositive();
+    topic.parked.add(PARKED);
+    topic.observe(200, 0);
+
+    assertThatThrownBy(() -> new RestorePlan(topic.archive, whileParked, Scope.RETAINED))
+        .hasMessageContaining("have expired");
+    assertThat(new RestorePlan(topic.archive, topic.archive.newest(), Scope.RETAINED).groups())
+        .hasSize(2);
   }
 
   private static Query order(String key, String subKey) {

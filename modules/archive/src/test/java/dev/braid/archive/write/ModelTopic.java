@@ -17,6 +17,7 @@ import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
@@ -57,6 +58,9 @@ final class ModelTopic implements Store {
   final List<Map<String, Integer>> progress =
       List.of(new HashMap<>(), new HashMap<>(), new HashMap<>());
 
+  /** Those that the next observation shows, in both groups. */
+  final List<ParkedSubKey> parked = new ArrayList<>();
+
   private final Random random;
   private final List<Lane> lanes = new ArrayList<>();
   private final List<Seal> seals = new ArrayList<>();
@@ -65,7 +69,7 @@ final class ModelTopic implements Store {
   private final Map<Long, Integer> copied = new HashMap<>();
   private final List<Keeper> keepers = new ArrayList<>();
   private List<Lane> open = List.of();
-  private Optional<Observation> observed = Optional.empty();
+  Optional<Observation> observed = Optional.empty();
   private int kept;
 
   ModelTopic(long seed) {
@@ -97,6 +101,10 @@ final class ModelTopic implements Store {
     }
     open.forEach(this::copy);
     keep();
+  }
+
+  void copyAll() {
+    open.forEach(this::copy);
   }
 
   void send(String key, String subKey) {
@@ -182,10 +190,15 @@ final class ModelTopic implements Store {
 
   void keep() {
     int from = Math.max(0, kept - random.nextInt(3));
-    keepers
-        .get(random.nextInt(2))
-        .prepare(List.of(slice(KEEPER, 1, Range.ALL, receipts, from)))
-        .run();
+    keep(random.nextInt(2), from);
+  }
+
+  void keepBy(int keeper) {
+    keep(keeper, kept);
+  }
+
+  private void keep(int keeper, int from) {
+    keepers.get(keeper).prepare(List.of(slice(KEEPER, 1, Range.ALL, receipts, from))).run();
     kept = receipts.size();
   }
 
@@ -212,6 +225,11 @@ final class ModelTopic implements Store {
    * Moves retention to a message, and each group somewhere past it for each key; and archives that.
    */
   void observe(int expired, double silentShare) {
+    observeOnly(expired, silentShare);
+    keep();
+  }
+
+  void observeOnly(int expired, double silentShare) {
     for (int key = 0; key < 6; key++) {
       for (int group = 0; group < progress.size(); group++) {
         progress
@@ -235,14 +253,14 @@ final class ModelTopic implements Store {
             seals);
     observed =
         Optional.of(
-            new Observation(System.nanoTime(),
+            new Observation(
+                System.nanoTime(),
                 view,
                 TOPIC,
                 lanes.stream()
                     .filter(_ -> random.nextDouble() >= silentShare)
                     .map(this::report)
                     .toList()));
-    keep();
   }
 
   private NodeReport.OfLane report(Lane lane) {
@@ -254,7 +272,8 @@ final class ModelTopic implements Store {
               .filter(lane.info.range()::overlaps)
               .map(range -> new NodeReport.OfSlice(range, firstUnhandled(lane, range, group), 0))
               .toList();
-      cursors.add(new NodeReport.OfCursor(group, 0, 0, List.of(), slices, List.of(), List.of()));
+      cursors.add(
+          new NodeReport.OfCursor(group, 0, 0, List.of(), slices, List.of(), List.copyOf(parked)));
     }
     return new NodeReport.OfLane(
         lane.info.id(),

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.archive.format.TopicState;
 import dev.braid.history.Offsets;
 import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.DeadLetterPolicy;
+import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -16,6 +21,10 @@ import org.junit.jupiter.api.Test;
 class ObservationTest {
   private static final TopicInfo TOPIC = new TopicInfo(1, "pay", 1, TopicSettings.DEFAULT, 0);
   private static final long LANE = 7;
+  private static final long HEIR = 8;
+  private static final GroupInfo LEDGER =
+      new GroupInfo(2, TOPIC.id(), "ledger", GroupSettings.DEFAULT)
+          .withDeadLetters(new DeadLetterPolicy(9, 3));
 
   private final Offsets archived = Offsets.of(List.of(new Offsets.Row(LANE, Range.ALL, 10)));
   private TopicState state =
@@ -52,6 +61,57 @@ class ObservationTest {
     assertThat(archived.lanes()).containsExactly(LANE);
     observe(200_000, 2);
     assertThat(List.of(archived.rows(), state.expired(), state.unlisted())).allMatch(List::isEmpty);
+  }
+
+  @Test
+  void aLaneIsNotPassedUntilItsHeirsHaveShownWhatIsParked() {
+    observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 0));
+    observe(TOPIC, List.of(LEDGER), List.of(LANE, HEIR), report(LANE, true, 10));
+    assertThat(state.expired()).isEmpty();
+    observe(TOPIC, List.of(LEDGER), List.of(HEIR));
+    assertThat(List.of(state.expired(), state.groups().getFirst().handled()))
+        .allMatch(List::isEmpty);
+
+    observe(TOPIC, List.of(LEDGER), List.of(HEIR), report(HEIR, false, 0));
+    assertThat(Offsets.of(state.expired()).at(LANE, 0)).isEqualTo(Offsets.FINISHED);
+  }
+
+  @Test
+  void aDeadLetterTopicThatIsHiddenHasNoName() {
+    observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 0));
+    assertThat(state.groups().getFirst().deadLetters()).contains(new TopicState.DeadLetters("", 3));
+  }
+
+  @Test
+  void aFencedTopicKeepsTheGroupsThatASwitchDeletesAndWhatTheyWereOwed() {
+    observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 4));
+    observe(
+        TOPIC.withName(TopicRole.FENCED.nameOf("pay", 1)),
+        List.of(),
+        List.of(LANE),
+        report(LANE, false, 10));
+    assertThat(state.groups()).extracting(TopicState.Group::name).containsExactly("ledger");
+    assertThat(Offsets.of(state.expired()).at(LANE, 0)).isEqualTo(4);
+  }
+
+  /** Of ten messages, so many have been passed and dropped. */
+  private static NodeReport.OfLane report(long lane, boolean sealed, long passed) {
+    var slices = List.of(new NodeReport.OfSlice(Range.ALL, passed, 0));
+    var cursor =
+        new NodeReport.OfCursor(LEDGER.id(), 0, 0, List.of(), slices, List.of(), List.of());
+    return new NodeReport.OfLane(
+        lane, TOPIC.id(), sealed, passed, 10, 0, 0, 0, List.of(), List.of(cursor));
+  }
+
+  private void observe(
+      TopicInfo topic, List<GroupInfo> groups, List<Long> listed, NodeReport.OfLane... reports) {
+    List<LaneInfo> lanes =
+        listed.stream()
+            .map(it -> new LaneInfo(it, TOPIC.id(), Range.ALL, 0, List.of(), null))
+            .toList();
+    var view =
+        new ClusterView(1, 1, List.of(), List.of(), List.of(topic), groups, lanes, List.of());
+    state = new Observation(0, view, topic, List.of(reports)).update(state, archived, 1);
   }
 
   private void observe(long manifest, long version, long... listed) {

@@ -1,9 +1,9 @@
 package dev.braid.broker.group;
 
-import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.lead.Trace;
@@ -480,7 +480,10 @@ public final class DeliveryManager {
 
   /** The group skips all before this offset. It is exact soon after it is first asked for. */
   public long startOf(Lane lane, Cursor cursor) {
-    return deliveriesOf(lane.id()).stream().filter(it -> it.group.id() == cursor.group()).mapToLong(it -> it.groupLane.start.offset()).sum();
+    return deliveriesOf(lane.id()).stream()
+        .filter(it -> it.group.id() == cursor.group())
+        .mapToLong(it -> it.groupLane.start.offset())
+        .sum();
   }
 
   public List<NodeReport.OfCursor> report(Lane lane) {

@@ -425,7 +425,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
   }
 
   NodeReport.OfCursor report() {
- long start = groupLane.start.offset();
+    long start = groupLane.start.offset();
     List<NodeReport.OfSlice> slices =
         senders.stream()
             .map(it -> new NodeReport.OfSlice(it.range, Math.max(start, it.handled()), it.worker))

@@ -1,8 +1,7 @@
 package dev.braid.broker.intake;
 
-import dev.braid.broker.lane.Cursor;
-import java.util.function.ToLongBiFunction;
 import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.StandbyLanes;
 import dev.braid.broker.lane.WatermarkTable;
@@ -27,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongBiFunction;
 
 /** Admits a mirror's writes to a standby, counts them as heat, and tells a mirror of lanes. */
 public final class StandbyIntake {

@@ -55,12 +55,12 @@ final class LaneSeals {
     openChildren(open.children(), open.birth().at(lanes.clock().timeMillis()), List.of());
   }
 
-  long seal(Command.SealLanes command) {
+  long seal(Command.SealLanes command, int format) {
     List<Lane> parents = command.parents().stream().map(lanes::get).toList();
     if (!parents.stream().allMatch(LaneSeals::isWritable)) {
       return 0;
     }
-    Lane.Birth birth = command.birthAfter(birthAfter(parents, command.kind()));
+    Lane.Birth birth = command.birthAfter(birthAfter(parents, command.kind(), format));
     lanes.advanceClockTo(birth.timeMillis());
     List<Command.Child> children = command.children().stream().map(this::numbered).toList();
     Seal seal = command.toSeal(parents, children, lanes.clock().timeMillis());
@@ -97,7 +97,7 @@ final class LaneSeals {
     }
   }
 
-  private Lane.Birth birthAfter(List<Lane> parents, Seal.Kind cause) {
+  private Lane.Birth birthAfter(List<Lane> parents, Seal.Kind cause, int format) {
     WatermarkTable names = lanes.namedProducers().table();
     boolean hasNames = parents.stream().anyMatch(it -> names.knows(it.info().topic()));
     Lane.Birth now =
@@ -106,14 +106,15 @@ final class LaneSeals {
             lanes.clock().timeMillis(),
             lanes.catalog().lastId(),
             lanes.catalog().version(),
-            hasNames);
-    return parents.stream().map(Lane::birth).reduce(now, Lane.Birth::after);
+            hasNames,
+            format < Lane.EARLIER_FORMAT ? Optional.empty() : Optional.of(List.of()));
+    return parents.stream().map(Lane::legacy).reduce(now, Lane.Birth::after);
   }
 
-  Command.Frozen frozen(List<Long> laneIds) {
+  Command.Frozen frozen(List<Long> laneIds, int format) {
     List<Lane> frozen = present(laneIds);
     return new Command.Frozen(
-        frozen.stream().map(Lane::info).toList(), birthAfter(frozen, Seal.Kind.MERGE));
+        frozen.stream().map(Lane::info).toList(), birthAfter(frozen, Seal.Kind.MERGE, format));
   }
 
   private static List<Command.Child> inLog(List<Command.Child> children, int log) {

@@ -1,6 +1,5 @@
 package dev.braid.broker.lane;
 
-import java.util.function.ToLongBiFunction;
 import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.HistoryStamps;
@@ -14,6 +13,7 @@ import dev.braid.protocol.model.TopicRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongBiFunction;
 
 /**
  * Applies a mirror's writes to a standby. Each lane of the source counts as a named producer, whose
@@ -175,7 +175,9 @@ public final class StandbyLanes {
     return new WatermarkTable().newsIn(page, owner -> owner != OWNER);
   }
 
-  /** Of any topic. A group is reported no earlier than its start, since it skips all before that. */
+  /**
+   * Of any topic. A group is reported no earlier than its start, since it skips all before that.
+   */
   public static LogState stateOf(Lanes lanes, int topic, ToLongBiFunction<Lane, Cursor> starts) {
     List<LogState.Copied> copied = new ArrayList<>();
     if (lanes.catalog().isStandby(topic)) {

@@ -83,7 +83,8 @@ final class Retention {
       Predicate<Run.Summary> mayDrop =
           run ->
               run.endOffset() <= limit
-                  && (hasExpired(run, settings, lane.agedUntil(now)) || run.segment() <= lastUnwanted);
+                  && (hasExpired(run, settings, lane.agedUntil(now))
+                      || run.segment() <= lastUnwanted);
       boolean due = lane.index().oldestClosed().filter(mayDrop).isPresent();
       boolean cleared = (due || expiry.isDoomed(lane)) && expiry.clearParents(lane);
       if (due && cleared && trimsUnderWay < TRIMS_PER_REVIEW) {

@@ -1,10 +1,12 @@
 package dev.braid.cli.command;
 
 import dev.braid.history.Bookmark;
+import dev.braid.history.Offsets;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Format;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -15,7 +17,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 
-/** A bookmark in a file, with the options that it is for. */
+/**
+ * A bookmark in a file, with the options that it is for. A checksum, a zero and the format come
+ * first. Format 4 has only the checksum, and then the count of options, which is never zero.
+ */
 record BookmarkFile(Path file, List<String> options) {
   private static final Codec<Saved> CODEC = Codec.of(Saved.class);
 
@@ -29,17 +34,29 @@ record BookmarkFile(Path file, List<String> options) {
     } else if (!Checksum.isStamped(bytes, 0, bytes.length)) {
       throw new IllegalArgumentException(file + " is not a bookmark, or is damaged");
     }
-    Saved saved =
-        CODEC.readToEnd(new ByteReader(bytes, Integer.BYTES, bytes.length - Integer.BYTES));
+    boolean isMarked = bytes.length > Integer.BYTES + 1 && bytes[Integer.BYTES] == 0;
+    int format = isMarked ? bytes[Integer.BYTES + 1] : Format.FIRST_ROLLING;
+    int from = Integer.BYTES + (isMarked ? 2 : 0);
+    if (!Format.isKnown(format)) {
+      throw new IllegalArgumentException(
+          file + " is in format " + format + ", which needs a later release");
+    }
+    Saved saved = CODEC.in(format).readToEnd(new ByteReader(bytes, from, bytes.length - from));
     if (!saved.options.equals(options)) {
       throw new IllegalArgumentException(
           file + " is the bookmark of another read: " + String.join(" ", saved.options));
     }
-    return Optional.of(new Bookmark(saved.bookmark));
+    Bookmark bookmark = new Bookmark(saved.bookmark);
+    if (!isMarked
+        && bookmark.droppedMillis() > 0
+        && saved.bookmark.given().stream().anyMatch(it -> it.offset() == Offsets.FINISHED)) {
+      bookmark.noteSkippedLanes();
+    }
+    return Optional.of(bookmark);
   }
 
   void write(Bookmark.Image bookmark) {
-    ByteWriter out = new ByteWriter().int32(0);
+    ByteWriter out = new ByteWriter().int32(0).int8(0).int8(Format.CURRENT);
     CODEC.write(out, new Saved(options, bookmark));
     try {
       if (Files.exists(file) && !Files.isRegularFile(file)) {

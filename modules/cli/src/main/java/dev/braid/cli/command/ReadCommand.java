@@ -3,6 +3,7 @@ package dev.braid.cli.command;
 import dev.braid.archive.format.Archive;
 import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.Manifest;
+import dev.braid.archive.read.ArchiveBehind;
 import dev.braid.archive.read.ArchiveReader;
 import dev.braid.client.Admin;
 import dev.braid.history.Bookmark;
@@ -87,7 +88,9 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   @Mixin StoreOptions store;
   @Mixin ClusterOptions cluster;
 
+  /** By the logs' clocks, which date the messages, once they have been asked. */
   private long beganMillis;
+
   private Optional<BookmarkFile> file;
   private Bookmark bookmark;
 
@@ -140,9 +143,10 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     return cluster.ask(
         admin -> {
           LiveLanes lanes = new LiveLanes(admin, topic, bookmark.query());
-          return (!store.isGiven()
-                  || store.use(topic, archive -> readBefore(admin, lanes, archive)))
-              && LiveReader.read(lanes, bookmark, this);
+          beganMillis = lanes.timeMillis().orElse(beganMillis);
+          return store.isGiven()
+              ? store.use(topic, archive -> readBoth(admin, lanes, archive))
+              : LiveReader.read(lanes, bookmark, this);
         });
   }
 
@@ -151,7 +155,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     return ArchiveReader.read(archive, bookmark, this);
   }
 
-  private boolean readBefore(Admin admin, LiveLanes lanes, Archive archive) {
+  private boolean readBoth(Admin admin, LiveLanes lanes, Archive archive) {
     Manifest.Start start = archive.newest().start();
     Identity identity = start.identity();
     if (identity.clusterId() != lanes.clusterId() || identity.topic() != lanes.topic().id()) {
@@ -165,7 +169,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
               + " has ended, and later messages may have expired: read it with --offline, and the"
               + " cluster with --archive ''");
     }
-    return ArchiveReader.read(archive, bookmark, this);
+    return LiveReader.read(new ArchiveBehind(archive, bookmark, this), lanes, bookmark, this);
   }
 
   private static boolean retainsFor(Manifest.Start archive, ClusterView view) {

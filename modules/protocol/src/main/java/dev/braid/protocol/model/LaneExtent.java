@@ -1,6 +1,8 @@
 package dev.braid.protocol.model;
 
+import dev.braid.protocol.codec.Since;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Where a span of time lies in a lane. Its messages are between the offsets {@code from} and {@code
@@ -12,6 +14,8 @@ import java.util.List;
  * @param droppedMillis no message below {@code start} is later than this time of day
  * @param closed whether it takes no appends, being sealed or frozen
  * @param children empty unless it is sealed
+ * @param timeMillis no message from {@code end} on is earlier than this time of day; or 0
+ * @param earlier the nearest ancestors that had messages, if they are known
  */
 public record LaneExtent(
     long start,
@@ -21,4 +25,21 @@ public record LaneExtent(
     long bornMillis,
     long droppedMillis,
     boolean closed,
-    List<LaneInfo> children) {}
+    List<LaneInfo> children,
+    @Since(5) long timeMillis,
+    @Since(5) Optional<List<Earlier>> earlier) {
+  /** An ancestor, and the offset at which it was sealed. */
+  public record Earlier(long lane, Range range, long end) {}
+
+  public LaneExtent(
+      long start,
+      long from,
+      long to,
+      long end,
+      long bornMillis,
+      long droppedMillis,
+      boolean closed,
+      List<LaneInfo> children) {
+    this(start, from, to, end, bornMillis, droppedMillis, closed, children, 0, Optional.empty());
+  }
+}

@@ -1,11 +1,11 @@
 package dev.braid.sim.cases;
 
-import dev.braid.protocol.model.GroupInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.LaneInfo;
