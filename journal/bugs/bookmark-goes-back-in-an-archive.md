@@ -1,24 +1,25 @@
 # bookmark-goes-back-in-an-archive
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Wrong answer.** H1, N67.
-- **Trigger:** no fault. A bookmark is made without the archive, after two generations of lanes were retired, and then used with it.
-- **Effect:** a sub-key's messages 1 to 4 come as 3, 1, 4. Both reads end with 0.
-- **Runs:** 2 of 2. **Control** (archive from the start): 1, 2, 3, 4.
-- **Cause:** `LiveReader.java:43` marks retired parents as passed, but not their ancestors.
-- **Fix:** in `ArchiveReader.give`, pass lanes that were retired before the bookmark began; or refuse that bookmark.
+A bookmark was made without the archive after two generations of lanes were retired, and then used with it. A sub-key's messages 1 to 4 came as 3, 1, 4.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+A read of the cluster marks retired parents as passed. It cannot name their ancestors, which the archive then gave.
 
 ## Fix
 
-None has been tried yet.
+A bookmark notes that it has passed such lanes, and is then refused with an archive. Passing them by their times was rejected: after the clocks have gone far back, that would skip later messages.
+
+## Cost
+
+Such a job goes on without the archive, or with a new bookmark.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/copies/bookmark-goes-back-in-an-archive).
+`HistoryGapsIT.aReadIsRefusedByAnArchiveThatCannotGoOnFromItsPlace`. [Its script](../../testing/repro/copies/bookmark-goes-back-in-an-archive) showed it on real processes.

@@ -1,24 +1,25 @@
 # bookmark-of-another-archive
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Wrong answer.** H2, N67.
-- **Trigger:** no fault. An archive is replaced by one in another place, and a job goes on with its bookmark.
-- **Effect:** it skips 800 of 2,100 messages, ends with 0, and says "all from the topic's beginning".
-- **Runs:** 2 of 2. **Control** (same archive): none skipped.
-- **Cause:** `ArchiveReader.java:67` binds a bookmark to the cluster and topic, but not to the archive, so one archive's manifest number is used in another.
-- **Fix:** keep `Identity.id` in the bookmark. For another archive, refuse, or start at its first manifest.
+An archive was replaced by one in another place, and a job went on with its bookmark. It skipped 800 of 2,100 messages, and said that it had all.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+A bookmark named its cluster and topic, so one archive's manifest number was used in another.
 
 ## Fix
 
-None has been tried yet.
+It names its archive too, and is refused by any other.
+
+## Cost
+
+Bookmarks are written in format 5, which a5a6928b cannot read. An older one is tied to the first archive that it is then used with.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/copies/bookmark-of-another-archive).
+`HistoryGapsIT.aReadIsRefusedByAnArchiveThatCannotGoOnFromItsPlace`. [Its script](../../testing/repro/copies/bookmark-of-another-archive) showed it on real processes.

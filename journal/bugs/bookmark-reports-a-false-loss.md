@@ -1,6 +1,6 @@
 # bookmark-reports-a-false-loss
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -13,12 +13,16 @@ The next read says `missing: lane 10001, offsets from 100: they expired before t
 
 ## Cause
 
-`LiveReader.java:59` takes any retired parent that the bookmark has not seen sealed for a loss. Nothing says any longer where that parent ended.
+Nothing said where a retired parent had ended, so any that the bookmark had not seen sealed counted as a loss.
 
 ## Fix
 
-None yet. Keep with each lane the ends of its parents, or the time of the last message of its ancestors, and compare the bookmark with that.
+From format 5 a lane is born with the ends of its nearest ancestors that had messages, and a read compares its bookmark with those.
+
+## Cost
+
+Some bytes for each lane, in checkpoints and seals. The report stays too cautious for a lane from before `cluster upgrade`, or with more such ancestors than one merge can have.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/edges/bookmark-reports-a-false-loss).
+`HistoryGapsIT.aBookmarkReportsRetiredLanesOnlyIfItMissedTheirMessages`. [Its script](../../testing/repro/edges/bookmark-reports-a-false-loss) showed it on real processes.

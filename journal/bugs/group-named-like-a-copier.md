@@ -1,24 +1,26 @@
 # group-named-like-a-copier
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Wrong answer.** H6, H10, H14.
-- **Trigger:** no fault. An ordinary group is called `archive-20270108`: a date is eight hex digits.
-- **Effect:** a restore and a switch leave it out with no warning. At the new site it gets 0 of the 1,000 that it was owed.
-- **Runs:** 2 of 2. **Control** (`archive-2027-01-08`): 1,000.
-- **Cause:** `CopyKind.java:15` goes by the name, which nothing reserves.
-- **Fix:** refuse such a name to a new ordinary group.
+A restore and a switch left out a group called `archive-20270108`. At the new site it got 0 of the 1,000 messages that it was owed.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+`CopyKind` went by the name alone, and a date is eight hex digits.
 
 ## Fix
 
-None has been tried yet.
+A copier's group is also relaxed and has no dead letters, and an archive's has its topic of receipts. That leaves a relaxed `mirror-` with eight hex digits, which a worker now refuses to ask for.
+One that exists, or that `Admin.ensureGroup` makes, cannot be told from a mirror's. A switch names each that it leaves behind.
+
+## Cost
+
+That name is refused to relaxed workers.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/copies/group-named-like-a-copier).
+`ArchiveFaultsIT.aSwitchWaitsForAnArchiveAndKeepsGroupsThatAreNamedLikeOne`, and `HistoryGapsIT.noWorkerMakesAGroupThatPassesForAMirrors`. [Its script](../../testing/repro/copies/group-named-like-a-copier) showed it on real processes.

@@ -1,6 +1,6 @@
 # limited-dead-letters-stop-a-restore
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,12 +12,16 @@ It breaks N69 and H6. `topic alter dead --retention 90d` is accepted. A restore 
 
 ## Cause
 
-`Restore.fill` gives the restored group the dead-letter topic of the original, after all is copied. `Decisions.setDeadLetters` refuses a limited topic to a new group.
+The controller gives a group no dead-letter topic that could drop letters, and the restore took that refusal as fatal.
 
 ## Fix
 
-None yet. With `--as`, give the groups dead-letter topics of their own. Check before copying.
+The group is restored without dead letters, and the restore says so.
+
+## Cost
+
+None.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/buckets/limited-dead-letters-stop-a-restore).
+`HistoryGapsIT.aGroupThatWasSoughtToATimeStartsThereAfterARestoreAndASwitch`. [Its script](../../testing/repro/buckets/limited-dead-letters-stop-a-restore) showed it on real processes.

@@ -1,24 +1,25 @@
 # read-claims-the-beginning
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Wrong answer.** H1.
-- **Trigger:** no fault. A key is read whose lane has wholly expired, while its log is busy.
-- **Effect:** "Read 0 messages: all from the topic's beginning until this read began. Earlier messages may have expired.", though the key had 100. A `--from` in the future gives the first sentence alone.
-- **Runs:** 2 of 2, in each of 5 reads. **Control** (quiet log): it names the right time.
-- **Cause:** `ReadCommand.java:256` turns a time after the read's start into null, which for `from` means the beginning.
-- **Fix:** say that no span was covered if `since > beganMillis`.
+A key's lane had wholly expired while its log was busy. `read` gave none of its 100 messages, and said "all from the topic's beginning".
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+A time after the read's start was printed as no limit, which for `from` means the beginning.
 
 ## Fix
 
-None has been tried yet.
+Such a read says that it covered no span.
+
+## Cost
+
+None.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/copies/read-claims-the-beginning).
+`HistoryGapsIT.aReadClaimsNoTimeThatTheLogsHaveYetToReach`. [Its script](../../testing/repro/copies/read-claims-the-beginning) showed it on real processes.

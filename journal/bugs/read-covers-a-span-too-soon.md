@@ -1,6 +1,6 @@
 # read-covers-a-span-too-soon
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -14,12 +14,16 @@ The message was not yet acknowledged during the first read. What is false is the
 
 ## Cause
 
-`LaneReads.java:150` answers `LocateTimes` from what is applied, though an entry with an earlier stamp is in flight. `ReadCommand.report` claims the span by the clock of the caller. By reading, a log whose time is behind that clock does the same with no stall.
+A leader answered while an entry with an earlier stamp was in flight, and `read` claimed the span by its own clock.
 
 ## Fix
 
-None yet. Answer after a commit, as for read-from-a-deposed-leader. Also return the committed time of the log, and claim no span beyond the least of those times.
+A leader answers [after a commit](read-from-a-deposed-leader.md). From format 5 it also gives its log's time, and `read` claims nothing beyond the earliest of those.
+
+## Cost
+
+Until `cluster upgrade`, the caller's clock still counts.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/edges/read-covers-a-span-too-soon).
+`HistoryGapsIT.aReadClaimsNoTimeThatTheLogsHaveYetToReach`. [Its script](../../testing/repro/edges/read-covers-a-span-too-soon) showed it on real processes.

@@ -1,6 +1,6 @@
 # read-trusts-an-old-copy-of-an-archive
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,12 +12,16 @@ It breaks H1, H2 and N67. An archive's folder is copied. A lane then gets 100 mo
 
 ## Cause
 
-`LiveReader.read` skips `checkParents` once an archive was read, and marks absent parents as finished. `ReadCommand.readBefore` checks only the identity and the group, which a copy shares. read-skips-a-lane-without-a-manifest has the same assumption, but committing only at a manifest would not mend this.
+`LiveReader` took every retired lane for archived, once any archive had been read.
 
 ## Fix
 
-None yet. Refuse if a retired ancestor is not known to be whole in the newest manifest.
+It goes on only if the archive reaches [the ends of a lane's retired ancestors](bookmark-reports-a-false-loss.md), or has begun the lane, or has seen its parents retired. Otherwise it fails, and the bookmark stays at the copy's end.
+
+## Cost
+
+For a lane from before format 5, a sound archive whose copiers are all down may be refused too.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/buckets/read-trusts-an-old-copy-of-an-archive).
+`HistoryGapsIT.aReadIsRefusedByAnArchiveThatCannotGoOnFromItsPlace`. [Its script](../../testing/repro/buckets/read-trusts-an-old-copy-of-an-archive) showed it on real processes.

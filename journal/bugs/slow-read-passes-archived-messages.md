@@ -1,24 +1,25 @@
 # slow-read-passes-archived-messages
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Wrong answer.** H2, N67.
-- **Trigger:** no fault. Reading the archive takes longer than the topic's retention.
-- **Effect:** it names 22 of 16,062 messages as expired and ends with 1, though the archive has them. The bookmark passes them, so no later run gives them.
-- **Runs:** 2 of 2. **Control** (quick reader): all given.
-- **Cause:** `ArchiveReader.java:43` reads up to the manifest that was newest at the start. `LiveReader.java:78-82` then passes the gap.
-- **Fix:** at a gap, read the archive's newer manifests first.
+Reading the archive took longer than the topic's retention. The read named 22 of 16,062 messages as expired, though the archive had them, and its bookmark passed them.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+The read took the archive up to the manifest that was newest at its start, and then passed any gap in the cluster.
 
 ## Fix
 
-None has been tried yet.
+At a gap it reads the archive's newer manifests. If those do not fill it, it fails and passes nothing.
+
+## Cost
+
+None.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/copies/slow-read-passes-archived-messages).
+`HistoryGapsIT.aSlowReadGetsWhatExpiresMeanwhileFromTheArchive`. [Its script](../../testing/repro/copies/slow-read-passes-archived-messages) showed it on real processes.

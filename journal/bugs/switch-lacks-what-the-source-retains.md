@@ -1,6 +1,6 @@
 # switch-lacks-what-the-source-retains
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,12 +12,17 @@ It breaks H11. While the mirror is down, the retention is raised from 25 s to un
 
 ## Cause
 
-The standby trims by the last settings that it was given. `Switchover.catchUp` compares only watermarks. `Expired.owedAt` looks at dropped messages only for groups that are newer than the mirror.
+The standby went on trimming by the last settings that it was given.
 
 ## Fix
 
-None yet. Let a standby trim only what its source has trimmed. Or refuse a switch while the source has messages within its retention that the standby has dropped.
+A standby's messages age only up to the last time that a mirror said that it had the source's settings (`Lane.agedUntil`). So what it drops had expired by the source's retention of that time.
+The word is dated as it is applied, so a copier that freezes between reading the settings and sending it moves that time on by its freeze, once.
+
+## Cost
+
+A standby whose mirror is down frees no more space, and takes none. Each copier writes to each quiet lane every 5 s. With a copier of a5a6928b, a quiet lane keeps its last messages.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/buckets/switch-lacks-what-the-source-retains).
+`StandbyTest.nothingAgesWhileNoMirrorFollowsTheSource`. [Its script](../../testing/repro/buckets/switch-lacks-what-the-source-retains) showed it on real processes.

@@ -1,6 +1,6 @@
 # unseen-node-hides-parked-from-a-restore
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,12 +12,16 @@ It breaks H7 and H6. The copier is cut from one node of three, and copies by ano
 
 ## Cause
 
-`BlockingAdmin.inspect` asks each node directly, and leaves out those that do not answer. So `Observation` never sees what is parked there. `Observation.expiredSince` still marks a retired lane as finished, by the metadata alone. `Boundary` then takes all of its messages for handled.
+`Observation` took a retired lane for handled by the metadata alone, though the lane that had inherited its parked sub-keys had not answered.
 
 ## Fix
 
-None yet. Raise `expired` for a retired lane only in a complete observation, in which its descendants have shown what they inherited. Ask for reports through another node, and warn when an observation is incomplete.
+While a parked sub-key may be out of sight, an observation of a topic with dead letters passes no sealed or retired lane.
+
+## Cost
+
+While a copier cannot ask some node, a restore gives groups more again, and expiry deletes less.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/buckets/unseen-node-hides-parked-from-a-restore).
+`ObservationTest.aLaneIsNotPassedUntilItsHeirsHaveShownWhatIsParked`. [Its script](../../testing/repro/buckets/unseen-node-hides-parked-from-a-restore) showed it on real processes.

@@ -119,7 +119,9 @@ class HistoryGapsIT {
     assumeTrue(release.shell("command -v faketime").status() == 0, "faketime is not installed");
     send("1");
     String ahead = "faketime --exclude-monotonic -f +1d ./braid read pay ";
-    assertThat(release.shell(ahead + "--to 1h").err()).contains("until this read began");
+    String until =
+        release.shell(ahead + "--to 1h").err().replaceFirst("(?s).* until (\\S+Z).*", "$1");
+    assertThat(Instant.parse(until)).isBefore(Instant.now().plus(Duration.ofHours(1)));
     assertThat(release.shell(ahead + "--from 1h").err()).contains("no span");
   }
 

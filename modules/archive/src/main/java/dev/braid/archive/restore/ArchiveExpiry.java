@@ -1,8 +1,8 @@
 package dev.braid.archive.restore;
 
-import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.Archive;
 import dev.braid.archive.format.Index;
+import dev.braid.archive.format.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;

@@ -189,13 +189,11 @@ class ArchiveModelTest {
   void aKeeperThatReturnsDoesNotUseItsOldObservation() {
     ModelTopic topic = new ModelTopic(5);
     topic.run(100);
-    topic.observe(0, 0);
+    topic.observeBy(0, 0);
     Optional<Observation> old = topic.observed;
-    topic.keepBy(0);
     Manifest last = topic.archive.newest();
     topic.parked.add(PARKED);
-    topic.observeOnly(0, 0);
-    topic.keepBy(1);
+    topic.observeBy(1, 0);
     assertThat(topic.archive.lastManifest()).isGreaterThan(last.number());
 
     topic.observed = old;
@@ -211,13 +209,13 @@ class ArchiveModelTest {
     topic.send("key1", "parked");
     topic.run(600);
     topic.parked.add(PARKED);
-    topic.observe(200, 0);
+    topic.observeBy(0, 200);
     Manifest whileParked = topic.archive.newest();
     topic.parked.clear();
-    topic.observe(200, 0);
+    topic.observeBy(0, 200);
     assertThat(ArchiveExpiry.run(topic.archive, Long.MAX_VALUE)).isPositive();
     topic.parked.add(PARKED);
-    topic.observe(200, 0);
+    topic.observeBy(0, 200);
 
     assertThatThrownBy(() -> new RestorePlan(topic.archive, whileParked, Scope.RETAINED))
         .hasMessageContaining("have expired");

@@ -194,7 +194,7 @@ final class ModelTopic implements Store {
   }
 
   void keepBy(int keeper) {
-    keep(keeper, kept);
+    keep(keeper, kept - 1);
   }
 
   private void keep(int keeper, int from) {
@@ -229,7 +229,14 @@ final class ModelTopic implements Store {
     keep();
   }
 
-  void observeOnly(int expired, double silentShare) {
+  /** By a keeper that has read the newest manifest already. */
+  void observeBy(int keeper, int expired) {
+    keepBy(keeper);
+    observeOnly(expired, 0);
+    keepBy(keeper);
+  }
+
+  private void observeOnly(int expired, double silentShare) {
     for (int key = 0; key < 6; key++) {
       for (int group = 0; group < progress.size(); group++) {
         progress

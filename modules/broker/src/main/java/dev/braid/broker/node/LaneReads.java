@@ -170,7 +170,9 @@ final class LaneReads {
                         born,
                         dropped,
                         closed,
-                        children)));
+                        children,
+                        Era.timeOfDay(latest),
+                        lane.birth().earlier())));
     int era = start == end ? 0 : Era.of(lane.index().millisAt(start));
     if (start == end || era != Era.of(context.lanes().clock().timeMillis())) {
       answer.accept(start, end); // A time of day may come twice in it.

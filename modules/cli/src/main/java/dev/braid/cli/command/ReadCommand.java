@@ -88,8 +88,10 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   @Mixin StoreOptions store;
   @Mixin ClusterOptions cluster;
 
-  /** By the logs' clocks, which date the messages, once they have been asked. */
   private long beganMillis;
+
+  /** The same by the slowest log's clock, if that is known. No later message is dated before it. */
+  private long reachedMillis;
 
   private Optional<BookmarkFile> file;
   private Bookmark bookmark;
@@ -113,6 +115,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     }
     long now = System.currentTimeMillis();
     beganMillis = now;
+    reachedMillis = now;
     var fresh =
         new Bookmark(new Query(key, subKey, Units.parseTime(from, now), Units.parseTime(to, now)));
     file = bookmarkPath.map(path -> new BookmarkFile(path, options()));
@@ -143,7 +146,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     return cluster.ask(
         admin -> {
           LiveLanes lanes = new LiveLanes(admin, topic, bookmark.query());
-          beganMillis = lanes.timeMillis().orElse(beganMillis);
+          reachedMillis = lanes.timeMillis().orElse(beganMillis);
           return store.isGiven()
               ? store.use(topic, archive -> readBoth(admin, lanes, archive))
               : LiveReader.read(lanes, bookmark, this);
@@ -246,14 +249,15 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     Query query = bookmark.query();
     boolean expired = bookmark.droppedMillis() > 0;
     long since = expired ? bookmark.droppedMillis() + 1 : query.fromMillis();
-    long until = query.toMillis();
+    boolean isOpen = query.toMillis() > Math.max(beganMillis, reachedMillis);
+    long until = isOpen ? query.toMillis() : Math.min(query.toMillis(), reachedMillis);
     var summary =
         new Summary(
             lines.count(),
             finished,
             hasGap,
             time(Math.min(since, until)),
-            until > beganMillis ? null : time(until),
+            isOpen ? null : time(until),
             expired,
             archiveWritten);
     String text = "Read " + Units.count(lines.count(), "message");
@@ -263,7 +267,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
               + (file.isPresent()
                   ? "The same command goes on."
                   : "With --bookmark, it can be continued.");
-    } else if (since >= until || since > beganMillis) {
+    } else if (since >= until || since > reachedMillis) {
       text += ". It covered no span of time in full.";
     } else {
       text +=
