@@ -1,24 +1,25 @@
 # hung-follower-is-never-replaced
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Stop** of repair; A2, O1.
-- **Trigger:** one disk of four hangs while its logs are quiet. A group is then created, and traffic begins.
-- **Effect:** after 150 s of traffic, two logs still run on two replicas, beside a free node. Health is degraded. 2 runs of 2.
-- **Control:** no group is created. The replicas have moved within 46 s.
-- **Cause:** the node cannot save the catalog, so it holds every entry (`CatalogGate.java:64`). Its tail then has no late sync, so each heartbeat counts as progress (`OwnProgress.java:54`), and it never reports a stall.
-- **Fix:** as for the first find; or count a held entry as a stall.
+A disk hung while its logs were quiet, and a group was then created. After 150 s of traffic two logs still ran on two replicas, beside a free node.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+The node could not save the catalog, so it held every entry. Its logs had no late sync, and each heartbeat counted as progress.
 
 ## Fix
 
-None has been tried yet.
+Every replica counts as stalled for as long as its node's [probe](idle-log-keeps-a-hung-leader.md) has waited.
+
+## Cost
+
+Only that of the probe.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/storage/hung-follower-is-never-replaced.py).
+`HungDiskRepairTest.anIdleNodeWhoseDiskHangsSaysSoAndGivesUpItsLogs`, and the script of this name in `testing/repro`.

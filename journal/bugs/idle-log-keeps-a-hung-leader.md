@@ -1,24 +1,25 @@
 # idle-log-keeps-a-hung-leader
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Stop;** O1, A2, G6.2, G2.3, O2.
-- **Trigger:** one disk of four hangs. Its node leads a log that has no lanes, as when there are more nodes than lanes.
-- **Effect:** after 100 s that node still leads the log, and **health says "healthy"**. A new topic is given lanes there, and its sends fail at a deadline of 40 s. A sought group of another topic gets 0 of 100 messages in 40 s. `topic delete` fails. 3 runs of 3.
-- **Control:** the disk of a busy log's leader hangs. All of that works within seconds.
-- **Cause:** only a late sync of the log's own tail shows a hung disk (`OpenLog.java:226`), and this log writes nothing. Its leader adopts only a catalog that it has saved (`Housekeeper.java:62`), so it never makes the write that would expose it. Deletes and seeks wait for every log (`Adoptions.java:66,75`).
-- **Fix:** make a node unwilling (`Broker.java:222`), and its replicas stalled, while any sync is late, that of its metadata included. Sync something every few seconds.
+The disk of a node that led a log with no lanes hung. After 100 s it still led, and health said healthy. A new topic took no sends, and seeks and deletes failed.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+Only a late sync of a log's own entries showed a hung disk, and this log wrote none.
 
 ## Fix
 
-None has been tried yet.
+`DiskProbe` syncs a byte every 2 s. Once that has waited for 1 s, health is degraded. After 5 s the node hands over its logs. Time in which the node itself stood still does not count.
+
+## Cost
+
+An idle node writes, syncs and deletes a small file every 2 s. A disk that is full is not seen to hang.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/storage/idle-log-keeps-a-hung-leader.py).
+`HungDiskRepairTest.anIdleNodeWhoseDiskHangsSaysSoAndGivesUpItsLogs`, and the script of this name in `testing/repro`.

@@ -1,6 +1,7 @@
 package dev.braid.view;
 
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.ArrayList;
@@ -56,6 +57,12 @@ public record StopCheck(List<Integer> nodes, boolean canStop, List<String> reaso
     } else if (now.leader(log.id()).isEmpty()) {
       return Optional.of("has no leader");
     }
+    for (ReplicaId replica : log.replicas()) {
+      if (!stopping.contains(replica.node()) && hasLateSync(now, replica.node())) {
+        return Optional.of(
+            "would depend on node " + replica.node() + ", whose disk hangs or is slow");
+      }
+    }
     List<Integer> inSync = now.inSync(log.id());
     List<Integer> staying =
         log.replicas().stream()
@@ -85,6 +92,13 @@ public record StopCheck(List<Integer> nodes, boolean canStop, List<String> reaso
   private static boolean keepsMajority(List<ReplicaId> replicas, List<Integer> stopping) {
     return 2 * replicas.stream().filter(it -> !stopping.contains(it.node())).count()
         > replicas.size();
+  }
+
+  private static boolean hasLateSync(Snapshot now, int node) {
+    String late = NodeReport.Notice.ofLateSync(node, true).text();
+    return now.report(node).stream()
+        .flatMap(it -> it.notices().stream())
+        .anyMatch(it -> it.text().equals(late));
   }
 
   private static boolean lacksNothing(Snapshot now, int node, int log) {

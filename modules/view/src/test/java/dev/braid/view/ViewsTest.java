@@ -194,6 +194,15 @@ class ViewsTest {
   }
 
   @Test
+  void noNodeCanStopBesideALateSync() {
+    Snapshot now =
+        withThird(
+            report(3, Role.FOLLOWER, 1).noting(List.of(NodeReport.Notice.ofLateSync(3, false))));
+    assertThat(StopCheck.of(now, List.of("1")).text()).contains("node 3, whose disk hangs");
+    assertThat(StopCheck.of(now, List.of("3")).canStop()).isTrue();
+  }
+
+  @Test
   void onlyTheNodeThatIsOutCanStop() {
     for (Snapshot now :
         List.of(

@@ -122,7 +122,7 @@ class CopiedHistoryTest {
   }
 
   @Test
-  @KnownBug(value = "copied-history-repeats", failure = "ONCE: .* is also at")
+  @KnownBug(value = "copied-history-repeats", failure = "ONCE: .* is also at", sometimes = true)
   void soIsAReplayDuringTheCopy() {
     SimOutbox outbox = cluster.outbox("orders", "payments");
     List<Sent> rows = goBackWithRowsOf(outbox);

@@ -3,7 +3,9 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -11,6 +13,7 @@ import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -86,6 +89,45 @@ class HungDiskRepairTest {
     world.runFor(120 * SECOND);
 
     assertThat(info().voters()).noneMatch(voter -> voter.node() == 6);
+  }
+
+  @ParameterizedTest(name = "a group is created: {0}")
+  @ValueSource(booleans = {false, true})
+  void anIdleNodeWhoseDiskHangsSaysSoAndGivesUpItsLogs(boolean catalogChanges) {
+    begin(false);
+    node(6).machine().disk().stall(HOUR);
+    if (catalogChanges) {
+      cluster.worker(cluster.expectGroup("orders", "ledger", GroupSettings.DEFAULT));
+    }
+    world.runFor(15 * SECOND);
+    assertThat(node(6).broker().report().notices())
+        .anyMatch(it -> it.toString().contains("the disk of node 6 hangs"));
+    assertThat(node(1).broker().view().logs()).noneMatch(log -> node(6).leads(log.id()));
+    world.runFor(120 * SECOND);
+    assertThat(node(1).broker().view().logs())
+        .flatMap(LogInfo::voters)
+        .noneMatch(voter -> voter.node() == 6);
+  }
+
+  @Test
+  void aReportFollowsASyncOrSaysThatItIsLate() {
+    begin(false);
+    assertThat(noticesOf(node(6))).isEmpty();
+    node(6).machine().disk().stall(3 * SECOND);
+    world.runFor(SECOND / 4);
+    assertThat(noticesOf(node(6))).containsExactly(NodeReport.Notice.ofLateSync(6, false));
+    world.runFor(SECOND);
+    assertThat(noticesOf(node(6))).containsExactly(NodeReport.Notice.ofLateSync(6, true));
+    world.runFor(3 * SECOND);
+    assertThat(noticesOf(node(6))).isEmpty();
+  }
+
+  private List<NodeReport.Notice> noticesOf(SimNode node) {
+    List<Result> answers = new ArrayList<>();
+    cluster.admin().startOn(node, new Operation.Inspect(), answers::add);
+    cluster.await("it answers", () -> !answers.isEmpty());
+    return ((Result.Report) answers.getFirst())
+        .report().notices().stream().filter(it -> it.text().contains("disk")).toList();
   }
 
   private void begin(boolean hangs) {

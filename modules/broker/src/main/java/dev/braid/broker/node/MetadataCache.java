@@ -125,6 +125,10 @@ public final class MetadataCache {
     gate.onSaved(metadata.image(), metadata.catalogPoint(), replicas::onMessage);
   }
 
+  DiskProbe diskProbe() {
+    return folder.probe;
+  }
+
   CatalogGate gate() {
     return gate;
   }
@@ -189,7 +193,7 @@ public final class MetadataCache {
     }
     founding.tick(replicas);
     formerVoters.tick(isAnswered() && controller() == node.id());
-    folder.scrub();
+    folder.tick();
     saveIfDue(now);
   }
 

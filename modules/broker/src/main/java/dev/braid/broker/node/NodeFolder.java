@@ -27,6 +27,7 @@ final class NodeFolder {
   private final NodeContext node;
   private final Folder folder;
   private final SmallFileScrubber scrubber;
+  final DiskProbe probe;
 
   /** What the {@link ClusterIdFile} says; or 0. */
   private volatile long declaredId;
@@ -45,6 +46,7 @@ final class NodeFolder {
   NodeFolder(NodeContext node) {
     this.node = node;
     this.folder = node.disk().open(SavedMetadata.FOLDER);
+    this.probe = new DiskProbe(node, folder);
     this.scrubber =
         new SmallFileScrubber("node " + node.id(), folder, node.loop(), node.settings().log());
     scrubber.watch(SavedMetadata.FILE, () -> savedFormat != 0, () -> savedFormat = 0);
@@ -57,7 +59,8 @@ final class NodeFolder {
     }
   }
 
-  void scrub() {
+  void tick() {
+    probe.tick();
     scrubber.tick();
   }
 

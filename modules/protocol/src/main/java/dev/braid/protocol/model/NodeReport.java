@@ -27,6 +27,11 @@ public record NodeReport(
     NodeVersion version) {
   /** Something for an operator to know. A problem keeps the cluster from being healthy. */
   public record Notice(boolean isProblem, String text) {
+    public static Notice ofLateSync(int node, boolean isProblem) {
+      return new Notice(
+          isProblem, "the disk of node " + node + " hangs or is slow: a sync is late");
+    }
+
     private static final String NEWER = ", whose disk is newer than its own";
     private static final String UNCHECKED = " is checking its link to node ";
 

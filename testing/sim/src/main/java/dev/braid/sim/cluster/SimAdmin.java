@@ -50,10 +50,13 @@ public final class SimAdmin {
 
   /** Swears that a node's disk is not an old copy. Returns at once. */
   public void vouch(SimNode node) {
+    startOn(node, new Operation.Vouch(0, 0, "a test"), _ -> {});
+  }
+
+  /** Asks only that node. Returns at once. */
+  public void startOn(SimNode node, Operation operation, Consumer<Result> done) {
     Contact only = new Contact(List.of(node.machine().address()), "");
-    host.loop()
-        .execute(
-            () -> Call.start(host, only, new Operation.Vouch(0, 0, "a test"), SECOND, _ -> {}));
+    host.loop().execute(() -> Call.start(host, only, operation, SECOND, done));
   }
 
   public Result call(Operation operation) {
