@@ -21,17 +21,12 @@ public record ProducerOptions(
     int directConnections,
     boolean replaying) {
   public static final ProducerOptions DEFAULT =
-      new ProducerOptions(Duration.ofSeconds(60), 32 << 20, Duration.ofSeconds(60), 32);
+      new ProducerOptions(Duration.ofSeconds(60), 32 << 20, Duration.ofSeconds(60), 32, false);
 
   public ProducerOptions {
     if (deadline.isNegative() || deadline.isZero() || bufferBytes <= 0 || maxBlock.isNegative()) {
       throw new IllegalArgumentException("a producer needs a positive deadline and buffer");
     }
-  }
-
-  public ProducerOptions(
-      Duration deadline, long bufferBytes, Duration maxBlock, int directConnections) {
-    this(deadline, bufferBytes, maxBlock, directConnections, false);
   }
 
   public ProducerOptions withDeadline(Duration value) {

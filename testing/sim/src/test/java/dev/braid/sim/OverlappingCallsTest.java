@@ -64,7 +64,7 @@ class OverlappingCallsTest {
 
   private static List<Delivery> callFor(String subKey) {
     Message message = Message.of("merchant", subKey, new byte[0]);
-    return List.of(new Delivery(new MessageId(1, 1), message, 1, 0, 0));
+    return List.of(new Delivery(new MessageId(1, 1), message, 1, 0, 0, 1, 0));
   }
 
   /** A worker is cut off during a call of 20 s, and later pauses. Also runs within a mutant. */

@@ -25,7 +25,7 @@ class HistoryTest {
 
   @Test
   void eachBrokenPromiseIsCaught() {
-    Delivery altered = new Delivery(C.id(), Message.of("k", "1", new byte[1]), 3, 0, 0);
+    Delivery altered = new Delivery(C.id(), Message.of("k", "1", new byte[1]), 3, 0, 0, 1, 0);
     refuse(List.of(A, C), ALL, "never delivered");
     refuse(ALL, List.of(A, B), "never stored");
     refuse(List.of(B, A, C), ALL, "delivered out of order");
@@ -53,7 +53,7 @@ class HistoryTest {
 
   private static Delivery at(long counter, long lane, long offset) {
     MessageId id = new MessageId(1, counter);
-    return new Delivery(id, sent(id), lane, offset, 0);
+    return new Delivery(id, sent(id), lane, offset, 0, 1, 0);
   }
 
   private static LaneInfo lane(long id, Long... parents) {

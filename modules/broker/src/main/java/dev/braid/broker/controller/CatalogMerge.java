@@ -99,7 +99,8 @@ final class CatalogMerge {
             it.startingLanes(),
             it.settings(),
             it.createdMillis(),
-            it.owner());
+            it.owner(),
+            false);
   }
 
   /** It is above every version, generation and departure of either side. */

@@ -173,7 +173,8 @@ final class Decisions {
                 create.lanes(),
                 create.settings(),
                 nowMillis,
-                tenant.principal()),
+                tenant.principal(),
+                false),
             startingLanes(create.lanes(), homes)));
   }
 
@@ -200,7 +201,8 @@ final class Decisions {
             topic.startingLanes(),
             alter.changes().applyTo(topic.settings()),
             topic.createdMillis(),
-            topic.owner());
+            topic.owner(),
+            false);
     return Decision.of(new Change.TopicChanged(altered, List.of()));
   }
 

@@ -47,7 +47,7 @@ class CommandsTest {
   void whatConsumeWritesProduceReads() throws IOException {
     byte[] binary = {0, -1, 10, -61};
     Message message = new Message("k", "é", Map.of("h", binary), "line\nbreak".getBytes(UTF_8));
-    byte[] line = JsonMessages.write(new Delivery(new MessageId(1, 2), message, 3, 4, 5));
+    byte[] line = JsonMessages.write(new Delivery(new MessageId(1, 2), message, 3, 4, 5, 1, 5));
     assertThat(line).doesNotContain('\n');
     assertThat(JsonMessages.read(line, "", "")).usingRecursiveComparison().isEqualTo(message);
   }

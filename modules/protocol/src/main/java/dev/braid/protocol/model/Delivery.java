@@ -26,17 +26,6 @@ public record Delivery(
    */
   public static final long REPLAYED = 0;
 
-  /** A first attempt. */
-  public Delivery(MessageId id, Message message, long lane, long offset, long timeMillis) {
-    this(id, message, lane, offset, timeMillis, 1);
-  }
-
-  /** In a cluster whose time of day has never gone back. */
-  public Delivery(
-      MessageId id, Message message, long lane, long offset, long timeMillis, int attempt) {
-    this(id, message, lane, offset, timeMillis, attempt, timeMillis);
-  }
-
   public Delivery afterFailures(int count) {
     return new Delivery(id, message, lane, offset, timeMillis, attempt + count, logTimeMillis);
   }

@@ -26,18 +26,8 @@ public record GroupInfo(
     firstId = firstId == 0 ? id : firstId;
   }
 
-  public GroupInfo(
-      int id,
-      int topic,
-      String name,
-      GroupSettings settings,
-      Optional<DeadLetterPolicy> deadLetters,
-      RetentionHold hold) {
-    this(id, topic, name, settings, deadLetters, hold, id, "", false);
-  }
-
   public GroupInfo(int id, int topic, String name, GroupSettings settings) {
-    this(id, topic, name, settings, Optional.empty(), RetentionHold.UNLIMITED);
+    this(id, topic, name, settings, Optional.empty(), RetentionHold.UNLIMITED, id, "", false);
   }
 
   public GroupInfo withDeadLetters(DeadLetterPolicy policy) {

@@ -186,11 +186,7 @@ public record NodeReport(
    * @param passed whether its lane's children go on without it
    */
   public record OfStuck(
-      Failure failure, boolean replayed, long worker, long millis, boolean passed) {
-    public OfStuck(Failure failure, boolean replayed, long worker, long millis) {
-      this(failure, replayed, worker, millis, false);
-    }
-  }
+      Failure failure, boolean replayed, long worker, long millis, boolean passed) {}
 
   /** One slice. Its {@code worker} is 0 if it has none. */
   public record OfSlice(Range range, long offset, long worker) {}

@@ -19,18 +19,8 @@ public record TopicInfo(
     @Since(4) String owner,
     @Since(5) boolean closing) {
   public TopicInfo(
-      int id,
-      String name,
-      int startingLanes,
-      TopicSettings settings,
-      long createdMillis,
-      String owner) {
-    this(id, name, startingLanes, settings, createdMillis, owner, false);
-  }
-
-  public TopicInfo(
       int id, String name, int startingLanes, TopicSettings settings, long createdMillis) {
-    this(id, name, startingLanes, settings, createdMillis, "");
+    this(id, name, startingLanes, settings, createdMillis, "", false);
   }
 
   /** Ends a topic's name until its restore is whole. */
@@ -41,7 +31,7 @@ public record TopicInfo(
   }
 
   public TopicInfo withName(String value) {
-    return new TopicInfo(id, value, startingLanes, settings, createdMillis, owner);
+    return new TopicInfo(id, value, startingLanes, settings, createdMillis, owner, false);
   }
 
   public TopicInfo withClosing(boolean value) {

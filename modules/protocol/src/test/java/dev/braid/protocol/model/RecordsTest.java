@@ -120,7 +120,7 @@ class RecordsTest {
     assertThat(pageOf(Records.encode(ID, MESSAGE)).deliveries())
         .singleElement()
         .usingRecursiveComparison()
-        .isEqualTo(new Delivery(ID, MESSAGE, 7, 102, 1000));
+        .isEqualTo(new Delivery(ID, MESSAGE, 7, 102, 1000, 1, 1000));
   }
 
   @Test
