@@ -4,3 +4,8 @@ Each limit that the bug pages, tests, journal or manual of a5a6928b admitted, an
 
 | name | area | verdict | evidence |
 | --- | --- | --- | --- |
+| forged-name-loses-messages | producers | fixed | [forged-id](bugs/forged-id.md), which is left as a stop |
+| presumed-duplicate-is-not-stored | producers | fixed | [Its page](bugs/presumed-duplicate-is-not-stored.md) |
+| newer-row-first-after-a-promotion | producers | fixed, for its false "not written" | `ProvedDuplicatesTest.aCopiedRowIsFoundBehindLowerNumbers`: a copied row is a duplicate, and an uncopied one a true conflict, which can be sent under a higher number |
+| kafka-renumbers-as-in-kafka | Kafka port | fixed | [kafka-delivery-timeout-repeats](bugs/kafka-delivery-timeout-repeats.md) |
+| revoked-while-idle | producers | fixed | [Its page](bugs/revoked-while-idle.md) |

@@ -19,13 +19,16 @@ Only the last was built.
 
 ## How it is bounded
 
-Numbers rise in a lane, so `NumberScan` reads backwards in growing windows, and stops at the first lower number. It keeps the fingerprints that it passes, so one pass serves a whole replay.
+`NumberScan` reads backwards in growing windows, until it finds the record. It keeps the fingerprints that it passes, so one pass serves a whole replay.
 A log keeps 65,536 of them, and has four reads in flight. It holds no append meanwhile: the producer is told "busy", and asks again.
 
 Memory may prove that a record is there, but not that it is absent. The first form trusted it, and told a replay after a forced promotion "not written" of a row that the mirror had copied.
+The second took a lower number for proof of absence, since a producer's numbers rise in a lane. They do not where a mirror or a restore has interleaved several lanes.
+So a search now ends at a lower number only if the log's memory also says that the row was skipped, after the first that it stored itself. Otherwise it reads all that is retained, and in a trimmed lane the answer is "unknown".
 
 ## What is left
 
 - The proof ends with retention: one of the first 60 random seeds, which retained 27 KB, had an honest replay fail at every start. The caller may then vouch for its numbers, with `replaying`.
+- By reading: if two copies that disagree send one number at the same moment, the loser's next row may be stored before its conflict is known.
 - A gateway still searches for the records of its own sessions, with other code.
 - [A number that is reused in another log](bugs/number-reused-across-logs.md) is stored.

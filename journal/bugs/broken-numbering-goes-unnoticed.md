@@ -19,7 +19,7 @@ That of [presumed-duplicate-is-not-stored](presumed-duplicate-is-not-stored.md):
 
 ## Cost
 
-A conflict is reported only after a search. In a long lane with no earlier row of the name, the send may reach its deadline first, and fail as unknown.
+A conflict is reported only after a search. If the lane is long or trimmed, and the leader does not remember the rows around it, the send may fail as unknown instead.
 
 ## Test
 

@@ -10,7 +10,8 @@ import java.util.TreeMap;
 
 /**
  * Collects one named producer's records from one lane, from its end backwards, in windows that
- * grow. Numbers rise in a lane, so it need go back only as far as the number that is asked for.
+ * grow. A producer's own appends rise in a lane, but a mirror or a restore may interleave several
+ * lanes' records.
  */
 final class NumberScan {
   private static final long FIRST_WINDOW = 256;
@@ -21,8 +22,8 @@ final class NumberScan {
   private final long producer;
   private final NavigableMap<Long, Long> fingerprints = new TreeMap<>();
 
-  /** It has every number above the first of these, up to the second. */
-  private long completeAbove = Long.MAX_VALUE;
+  /** The lowest number in the windows that it has finished. */
+  private long lowestPassed = Long.MAX_VALUE;
 
   private long keptUpTo = Long.MAX_VALUE;
   private long lowestSeen = Long.MAX_VALUE;
@@ -44,20 +45,24 @@ final class NumberScan {
     this.producer = producer;
   }
 
-  boolean mustReadFor(long number) {
-    return !hasEnded && number <= completeAbove;
+  boolean mustReadFor(long number, boolean rises) {
+    return !hasEnded && (!rises || number <= lowestPassed);
   }
 
   boolean hasDropped(long number) {
     return number > keptUpTo;
   }
 
-  Comparison compare(long number, long fingerprint) {
+  Comparison compare(long number, long fingerprint, boolean rises) {
     Long stored = fingerprints.get(number);
     if (stored != null) {
       return stored == fingerprint ? Comparison.SAME : Comparison.DIFFERENT;
+    } else if (hasEnded && !isCutShort) {
+      return Comparison.ABSENT;
+    } else if (number > lowestPassed) {
+      return rises ? Comparison.ABSENT : Comparison.UNLIKELY;
     }
-    return number > completeAbove && !hasDropped(number) ? Comparison.ABSENT : Comparison.UNKNOWN;
+    return Comparison.UNKNOWN;
   }
 
   ReadLane nextRead() {
@@ -89,11 +94,12 @@ final class NumberScan {
     offset = start;
     nextWindow = Math.min(4 * nextWindow, WIDEST_WINDOW);
     hasEnded = isCutShort || end == 0;
-    completeAbove = hasEnded && !isCutShort ? -1 : lowestSeen;
+    lowestPassed = lowestSeen;
   }
 
   void onRetired() {
     hasEnded = true;
+    isCutShort = true;
   }
 
   int size() {

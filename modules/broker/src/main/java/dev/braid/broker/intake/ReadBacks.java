@@ -66,12 +66,16 @@ final class ReadBacks {
     this.reader = reader;
   }
 
-  /** Of an append that the log's watermarks cover. Empty until enough has been read. */
-  Optional<Comparison> compare(LaneInfo lane, Append append) {
+  /**
+   * Of an append that the log's watermarks cover. Empty until enough has been read.
+   *
+   * @param rises whether the search may end at a lower number, since no copier can have stored it
+   */
+  Optional<Comparison> compare(LaneInfo lane, Append append, boolean rises) {
     Key key = new Key(lane.id(), append.producer);
     for (Search search : byKey.getOrDefault(key, List.of())) {
       if (search.serves(append)) {
-        return search.compare(append);
+        return search.compare(append, rises);
       }
     }
     dropFinishedWhile(_ -> scanCount >= MOST_SCANS);
@@ -84,7 +88,7 @@ final class ReadBacks {
     }
     byKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(search);
     scanCount += search.scans.size();
-    return search.compare(append);
+    return search.compare(append, rises);
   }
 
   void tick() {
@@ -146,6 +150,7 @@ final class ReadBacks {
     // The last record that it could not answer for.
     long number;
     long position;
+    boolean rises;
 
     long askedAt;
     boolean hasAnswered;
@@ -182,23 +187,28 @@ final class ReadBacks {
       return scans.stream().filter(it -> it.range.contains(place));
     }
 
-    Optional<Comparison> compare(Append append) {
+    Optional<Comparison> compare(Append append, boolean rises) {
       askedAt = context.nanos();
       searches.addLast(this);
       long asked = append.counter();
       long fingerprint = Records.id(append.bytes(), append.recordAt(), append.length).fingerprint();
       Set<Comparison> found = EnumSet.of(hasEveryAncestor ? Comparison.ABSENT : Comparison.UNKNOWN);
-      scansOf(append.position).forEach(it -> found.add(it.compare(asked, fingerprint)));
+      scansOf(append.position).forEach(it -> found.add(it.compare(asked, fingerprint, rises)));
       hasAnswered =
           found.contains(Comparison.SAME)
-              || scansOf(append.position).noneMatch(it -> it.mustReadFor(asked));
+              || scansOf(append.position).noneMatch(it -> it.mustReadFor(asked, rises));
       if (hasAnswered) {
         return Stream.of(
-                Comparison.SAME, Comparison.DIFFERENT, Comparison.UNKNOWN, Comparison.ABSENT)
+                Comparison.SAME,
+                Comparison.DIFFERENT,
+                Comparison.UNKNOWN,
+                Comparison.UNLIKELY,
+                Comparison.ABSENT)
             .filter(found::contains)
             .findFirst();
       }
       number = asked;
+      this.rises = rises;
       position = append.position;
       if (!isReading && turns.add(this)) {
         context.schedule(0, ReadBacks.this::readMore); // An entry may be half applied.
@@ -208,7 +218,7 @@ final class ReadBacks {
 
     void read() {
       NumberScan scan =
-          scansOf(position).filter(it -> it.mustReadFor(number)).findFirst().orElse(null);
+          scansOf(position).filter(it -> it.mustReadFor(number, rises)).findFirst().orElse(null);
       if (scan != null && !hasAnswered) {
         scans.remove(scan);
         scans.addLast(scan);

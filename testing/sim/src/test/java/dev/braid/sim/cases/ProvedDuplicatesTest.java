@@ -12,9 +12,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.client.SendException;
 import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.cluster.SimAdmin;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -22,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProvedDuplicatesTest {
   private static final String TOPIC = "payments";
   private static final TopicSettings BY_HAND = TopicSettings.DEFAULT.withSplitting(false);
+  private static final TopicSettings BRIEF =
+      new TopicSettings(10_000, TopicSettings.UNLIMITED, false, TopicSettings.UNLIMITED, 64 << 20);
   private static final SendException.Outcome UNKNOWN = SendException.Outcome.UNKNOWN;
   private static final SendException.Outcome CONFLICT = SendException.Outcome.NOT_WRITTEN;
 
@@ -84,10 +91,7 @@ class ProvedDuplicatesTest {
 
   @Test
   void aRowThatRetentionHasDroppedIsUnknownUnlessTheCallerIsReplaying() {
-    createTopic(
-        1,
-        new TopicSettings(
-            10_000, TopicSettings.UNLIMITED, false, TopicSettings.UNLIMITED, 64 << 20));
+    createTopic(1, BRIEF);
     copy("outbox").sendRows(0, 100);
     cluster.world().runFor(120 * SECOND);
     assertThat(stored()).isEmpty();
@@ -103,6 +107,40 @@ class ProvedDuplicatesTest {
     replaying.isReplaying = true;
     assertThat(replaying.sendRows(97, 102))
         .containsExactly(PRESUMED_DUPLICATE, PRESUMED_DUPLICATE, DUPLICATE, STORED, STORED);
+  }
+
+  /** A mirror or a restore stores one source lane's rows ahead of another's, with no watermarks. */
+  @Test
+  void aCopiedRowIsFoundBehindLowerNumbers() {
+    String restoring = TOPIC + TopicInfo.RESTORING;
+    admin.createTopic(restoring, 1, BY_HAND);
+    cluster.world().runFor(2 * SECOND);
+    LaneInfo lane = admin.openLanes(restoring).getFirst();
+    long id = Identities.ofNamedProducer("", TOPIC, "outbox");
+    List<byte[]> records =
+        Stream.concat(range(500, 600).stream(), range(0, 500).stream())
+            .map(it -> Records.encodeNumbered(id, it, message("o" + it, "" + it)))
+            .toList();
+    admin.call(new Operation.ImportRecords(lane.id(), 0, records));
+    admin.call(new Operation.FinishRestore(TOPIC, lane.topic()));
+
+    assertThat(copy("outbox").sendRows(700, 701)).containsExactly(STORED);
+    assertThat(copy("outbox").sendRows(550, 560)).containsOnly(DUPLICATE);
+    assertThat(copy("outbox").sendRows(650, 651)).containsExactly(CONFLICT);
+  }
+
+  @Test
+  void aSkippedRowIsNeverPresumedThoughItsLaneHasBeenTrimmed() {
+    LaneInfo lane = createTopic(1, BRIEF);
+    copy("earlier").sendRows(0, 10);
+    cluster.world().runFor(120 * SECOND);
+    sendAllBut50("outbox");
+    assertThat(copy("outbox").sendRows(50, 51)).containsExactly(CONFLICT);
+
+    admin.move(lane.id(), lane.log() % 3 + 1);
+    NamedCopy late = copy("outbox");
+    late.isReplaying = true;
+    assertThat(late.sendRows(50, 51)).containsExactly(UNKNOWN);
   }
 
   @Test
