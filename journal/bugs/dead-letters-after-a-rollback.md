@@ -20,6 +20,9 @@ A dead letter's ID is its parked sub-key's ID and a count. The lane's log keeps 
 
 A letter's producer now depends on [the history stamp](../history-stamps.md) of its message. The sub-key keeps the stamp of each number, through splits and merges, and a replay takes only those letters. Parked IDs are no longer given again.
 
+A new test then showed a second way. If the rollback also lost the lane's seal, its child had inherited the sub-key already, and never heard of later letters.
+So a lane that is sealed again keeps its parked sub-keys listed until they are released there too. Letters from before the rollback then come twice.
+
 An earlier fix stays for letters of format 4. A replay compares a letter's headers with the lane's index in memory, and `Originals` reads the lane itself if they disagree. That fails once the lane has moved, or the messages are old.
 `Originals` also fills a gap in the numbers, which shows that the letters' own log went back. If it cannot, the sub-key is parked again with an error.
 

@@ -3,6 +3,7 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.broker.Tuning;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.GroupSettings;
@@ -112,6 +113,32 @@ class RolledBackDeadLettersTest {
     moveTo("orders", INTACT);
     cluster.world().runFor(10 * SECOND);
 
+    assertThatAReleaseEndsWith(later);
+  }
+
+  /** The child has inherited the sub-key already, with no word of the parent's later letters. */
+  @Test
+  void soItIsIfTheLaneHadMovedInTheLostHistory() {
+    cluster.awaitWhole();
+    admin.call(new Operation.RaiseFormat(Format.CURRENT), Result.Done.class);
+    parkTheFirst(ROLLED_BACK, INTACT);
+    LaneInfo parent = admin.openLanes("orders").getFirst();
+    SimProducer stale = cluster.producer("orders");
+    Rollback rollback = new Rollback(cluster);
+    moveTo("orders", INTACT);
+    cluster.world().runFor(5 * SECOND);
+    var machines = cluster.nodes().stream().map(SimNode::machine).toList();
+    cluster.world().network().partition(machines.subList(0, 3), machines.subList(3, 6));
+    rollback.goBack();
+    List<Sent> later = Stream.generate(() -> stale.send("shop", "bad")).limit(5).toList();
+    cluster.world().runFor(10 * SECOND);
+    cluster.world().network().heal();
+    cluster.awaitWhole();
+    cluster.world().runFor(15 * SECOND);
+
+    assertThat(cursorOf(parent).parked()).hasSize(1);
+    release(parent);
+    cluster.await("the parent's replay has ended", () -> cursorOf(parent).parked().isEmpty());
     assertThatAReleaseEndsWith(later);
   }
 

@@ -165,6 +165,7 @@ final class DeadLetters {
    */
   private void askChildren(Parking parking) {
     if (!groupLane.lane.isSealed()
+        || groupLane.lane.keepsParked()
         || !parking.awaitsChildren()
         || context.nanos() < askChildrenAt) {
       return;

@@ -2,6 +2,7 @@ package dev.braid.broker.lane;
 
 import static dev.braid.protocol.Invariant.check;
 
+import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Seal;
@@ -85,7 +86,9 @@ final class LaneSeals {
     lost.gone().forEach(ids::skipTo);
     openChildren(born, Lane.Birth.afterRollback(lanes), List.of());
     for (Seal seal : lost.seals()) {
-      end(present(seal.parents()).stream().filter(LaneSeals::isWritable).toList(), seal);
+      List<Lane> open = present(seal.parents()).stream().filter(LaneSeals::isWritable).toList();
+      open.forEach(lane -> lane.keepsParked = lanes.historyStamp != HistoryStamp.UNKNOWN);
+      end(open, seal);
     }
   }
 
