@@ -45,6 +45,9 @@ and the raise of the format.
 | A worker | It reports the stamp of the last offset that has arrived, and joins no page that disagrees. `ReportCheck` then has the slice start again from its committed offset |
 | A grant, or a parked ID | The counter skips up to 2^32 at each leader. A stamp alone would believe a reused grant over another range |
 | A dead letter | Its producer has 32 bits of its message's stamp. The writing leader's stamp would store letters twice at each failover |
+| A standby | Each watermark keeps 32 bits of its stamp. A copy that reaches one and disagrees is refused, in the commit that would store it |
+| An archive | Its copier is a worker, so new messages reach the keeper as repeats, and `Repeats` looks for each in the archive. A manifest has its offsets' stamps, for readers |
+| A bookmark | It keeps a `StampedOffset` for each lane, which also says whether the lane was sealed there. So a seal needs no stamp |
 
 ## Options
 
@@ -56,7 +59,8 @@ and the raise of the format.
 
 ## Limits
 
-- Messages from before the raise have no stamp.
+- Messages from before the raise have no stamp. The old guesses stay for them.
+- An offline read does not compare a bookmark's stamps with the archive's.
 - A lane or a parked sub-key keeps 256 rows, so that a leader that flaps cannot fill the heap. An older offset has no stamp, and is believed.
 - A call that began in the lost history is unknown to the new one, and may overlap a call of the same sub-key if it outlasts a lease.
 

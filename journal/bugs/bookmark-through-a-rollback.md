@@ -1,24 +1,25 @@
 # bookmark-through-a-rollback
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-Wrong answer. H2. (Lead 4.)
-- Trigger: `read --bookmark`, the rollback, 1,500 new messages, and the same command.
-- Effect: it gives 500, says `"gaps":false`, and ends with 0.
-- Runs: 2 of 2. Control: no rollback, 1,500.
-- Cause: `Bookmark.java:14-21` has only lanes and offsets.
-- Fix: keep each lane's last `Fingerprint`, and refuse if it differs.
+`read --bookmark` ran, two disks went back, and 1,500 new messages were acknowledged. The same command then gave 500, said `"gaps":false`, and ended with 0, in two runs of two. That breaks H2.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+A bookmark had only lanes and offsets. So had an archive's manifest, from which a read goes on in the cluster.
 
 ## Fix
 
-None has been tried yet.
+Both keep [history stamps](../history-stamps.md). A read ends with an error if a stamp disagrees, if an offset is past its lane's end, or if a lane that it saw sealed has grown.
+
+## Cost
+
+Format 5, for the cluster and the archive's manifests. A read asks a lane once more if the archive has passed the end that it first saw.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/suspects/bookmark-through-a-rollback).
+`RolledBackReadIT`, and [its script](../../testing/repro/suspects/bookmark-through-a-rollback).

@@ -1,22 +1,29 @@
 # copier-through-a-rollback
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: the developer who fixed [mirror-of-a-rolled-back-source](mirror-of-a-rolled-back-source.md), by reading
 
-## How it would show
+## How it showed
 
-Two disks of a log go back to snapshots while a copier of an archive or a mirror holds one of its lanes. The copier writes its next batch, and is killed before it compares its last messages with the source.
-The copy then lacks the messages that took the reused offsets, and nothing says so. They stay at the source until retention drops them. A rollback also goes unnoticed if the last copied message has expired.
+Two disks of a log went back while a copier held one of its lanes. The copier wrote its next batch, and was killed before it compared its last messages with the source.
+The copy then lacked the messages that took the reused offsets, and nothing said so.
 
 ## Cause
 
-A copy knows a message by its lane and offset, and a delivery does not say which history of its log it belongs to.
+A copy knew a message by its lane and offset. The copier went on from its own offsets, and only it could have noticed.
 
-## Why it is open
+## Fix
 
-The whole fix is to name that history in every page, which needs a new format. Until then, replace a standby and an archive after any rollback, as their guides say.
+A copier is a worker, so [history stamps](../history-stamps.md) now make it start again from its group's progress. The copy then refuses to go on, whoever is killed.
+
+- An archive's keeper looks for every repeat in the archive, and no longer only each lane's last. It excuses one as expired only if it is old enough.
+- A standby compares stamps as it applies a copy.
+
+## Cost
+
+Format 5, at both sites of a mirror, and new copiers. A keeper reads each object that a repeated batch overlaps.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/suspects/copier-through-a-rollback).
+`RolledBackClientsTest`, `RollbackTest`, `StandbyTest` and `MirrorGapsIT`; and [its script](../../testing/repro/suspects/copier-through-a-rollback).

@@ -31,6 +31,8 @@ A pause is 500 ms between two log times, since a rollback needs a restart and an
 
 ## What it cannot see
 
+This list is of format 4. [Stamps](copier-through-a-rollback.md) have since closed the two races.
+
 - One fingerprint in a million matches by chance.
 - A message that has expired cannot be compared, and nor can one whose only witness was a frozen copier that is killed just after it wakes and writes.
 - An archive's copier that runs through a rollback has its fingerprints only in memory. If it ends before it has compared them, the archive goes on without the messages that took their offsets.

@@ -2,7 +2,10 @@ package dev.braid.history;
 
 import dev.braid.protocol.codec.Since;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** How far one query has been read. Readers keep it in step with what they have given. */
 public final class Bookmark {
@@ -14,6 +17,8 @@ public final class Bookmark {
    * @param inManifest how many of that manifest's messages have been read
    * @param archive the ID of the archive that those numbers are of
    * @param skippedLanes whether it has passed retired lanes that {@code given} does not name
+   * @param read how far it has come in each lane at the cluster
+   * @param archived how far the last manifest that it has read reaches
    */
   public record Image(
       long clusterId,
@@ -24,10 +29,14 @@ public final class Bookmark {
       long inManifest,
       List<Offsets.Row> given,
       @Since(5) Optional<Integer> archive,
-      @Since(5) boolean skippedLanes) {}
+      @Since(5) boolean skippedLanes,
+      @Since(5) List<StampedOffset> read,
+      @Since(5) List<StampedOffset> archived) {}
 
   private final Query query;
   private final Offsets given;
+  private final Map<Long, StampedOffset> read = new TreeMap<>();
+  private List<StampedOffset> archived;
   private long clusterId;
   private int topic;
   private long droppedMillis;
@@ -37,7 +46,7 @@ public final class Bookmark {
   private boolean skippedLanes;
 
   public Bookmark(Query query) {
-    this(new Image(0, 0, query, 0, 0, 0, List.of(), Optional.empty(), false));
+    this(new Image(0, 0, query, 0, 0, 0, List.of(), Optional.empty(), false, List.of(), List.of()));
   }
 
   public Bookmark(Image image) {
@@ -49,6 +58,8 @@ public final class Bookmark {
     inManifest = image.inManifest;
     archive = image.archive;
     skippedLanes = image.skippedLanes;
+    image.read.forEach(this::noteRead);
+    archived = image.archived;
     given = Offsets.of(image.given);
   }
 
@@ -62,7 +73,9 @@ public final class Bookmark {
         inManifest,
         given.rows(),
         archive,
-        skippedLanes);
+        skippedLanes,
+        List.copyOf(read.values()),
+        archived);
   }
 
   public Query query() {
@@ -77,7 +90,7 @@ public final class Bookmark {
   /** Ties it to one topic of one cluster, and says whether it was new. */
   public boolean bindTo(long otherCluster, int otherTopic) {
     boolean isNew = clusterId == 0;
-    if (!isNew && (clusterId != otherCluster || topic != otherTopic)) {
+    if (!isNew && !isOf(otherCluster, otherTopic)) {
       throw new IllegalArgumentException(
           "what has been read so far is of another cluster, or of an earlier topic of this name");
     }
@@ -97,6 +110,28 @@ public final class Bookmark {
               + " already given: go on with --archive '', or use a new bookmark");
     }
     archive = Optional.of(id);
+  }
+
+  void noteRead(StampedOffset offset) {
+    read.merge(
+        offset.lane(), offset, (old, now) -> old.sealed() || old.next() > now.next() ? old : now);
+  }
+
+  public void noteArchived(List<StampedOffset> offsets) {
+    archived = offsets;
+  }
+
+  /** All that it takes the lanes to have had. */
+  Stream<StampedOffset> claims() {
+    Stream<StampedOffset> plain =
+        given.rows().stream()
+            .filter(it -> it.offset() != Offsets.FINISHED)
+            .map(it -> StampedOffset.of(it.lane(), it.offset(), List.of()));
+    return Stream.concat(plain, Stream.concat(read.values().stream(), archived.stream()));
+  }
+
+  boolean isOf(long otherCluster, int otherTopic) {
+    return clusterId == otherCluster && topic == otherTopic;
   }
 
   public void noteSkippedLanes() {

@@ -178,6 +178,31 @@ public final class LiveLanes {
     return millis < query.fromMillis() ? 0 : millis;
   }
 
+  /** Throws if a lane has lost any of what the bookmark has passed. */
+  void requireHistoryOf(Bookmark bookmark) {
+    bookmark
+        .claims()
+        .filter(it -> bookmark.isOf(clusterId, topic.id()) && !isAbsent(it.lane()))
+        .filter(it -> !it.isIn(located.get(it.lane()).extent))
+        // An archive may have come further since the lane was asked.
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_CALLS, it -> Map.entry(it, locate(located.get(it.lane()).lane))))
+        .forEach(it -> it.getValue().ifPresent(now -> require(it.getKey(), now.extent)));
+  }
+
+  private static void require(StampedOffset passed, LaneExtent extent) {
+    if (!passed.isIn(extent)) {
+      throw new IllegalStateException(
+          "the cluster has gone back, so lane "
+              + passed.lane()
+              + " may have other messages below offset "
+              + passed.next()
+              + " than were read or archived. Read it again with a new bookmark, and with --archive"
+              + " ''");
+    }
+  }
+
   Range rangeIn(Located lane) {
     return lane.lane.range().intersect(range);
   }
@@ -193,6 +218,7 @@ public final class LiveLanes {
               + from
               + ": try again");
     }
+    page.ifPresent(it -> require(StampedOffset.of(it.lane(), it.to(), it.history()), lane.extent));
     return page;
   }
 

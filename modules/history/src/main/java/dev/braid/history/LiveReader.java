@@ -1,6 +1,7 @@
 package dev.braid.history;
 
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
@@ -46,6 +47,7 @@ public final class LiveReader {
   /** Reads an archive first, and again at any gap. It throws if that lacks what has expired. */
   public static boolean read(
       Archived archive, LiveLanes lanes, Bookmark bookmark, Receiver receiver) {
+    lanes.requireHistoryOf(bookmark);
     return archive.catchUp()
         && new LiveReader(Optional.of(archive), lanes, bookmark, receiver).read();
   }
@@ -58,16 +60,17 @@ public final class LiveReader {
     } else if (archive.isEmpty()) {
       skipAncestors(isNew);
     }
+    lanes.requireHistoryOf(bookmark);
     if (isNew) {
       bookmark.noteDropped(lanes.droppedMillis());
-      all.forEach(it -> given.raise(it.id(), Range.ALL, it.extent().start()));
+      all.forEach(it -> pass(it, it.extent().start()));
     }
     lanes.absentAncestors().forEach(it -> given.raise(it, Range.ALL, Offsets.FINISHED));
     for (LiveLanes.Located lane : all) {
       LaneExtent extent = lane.extent();
       if (extent.from() > extent.start()
           || extent.droppedMillis() < bookmark.query().fromMillis()) {
-        given.raise(lane.id(), Range.ALL, extent.from());
+        pass(lane, extent.from());
       }
       totalOffsets += Math.max(0, extent.to() - nextIn(lane));
     }
@@ -160,22 +163,35 @@ public final class LiveReader {
         } else if (nextIn(lane) == from) {
           throw lacking(new Span(lane.id(), Range.ALL, from, to).toString());
         }
+        lanes.requireHistoryOf(bookmark);
         continue;
       } else if (page.isEmpty()) {
         receiver.onMissing(new Span(lane.id(), Range.ALL, from, to).toString());
-      } else if (!give(page.get())) {
+      } else if (!give(lane, page.get())) {
         return false;
       }
-      given.raise(lane.id(), Range.ALL, to);
+      pass(lane, to);
       readOffsets += to - from;
     }
     if (extent.to() < extent.end() || !extent.children().isEmpty()) {
       given.raise(lane.id(), Range.ALL, Offsets.FINISHED);
+      boolean bySeal = extent.to() == extent.end(); // Or else by a message that is too late.
+      note(lane, bySeal ? extent.end() : extent.to() + 1, bySeal);
     }
     return true;
   }
 
-  private boolean give(Page page) {
+  private void pass(LiveLanes.Located lane, long offset) {
+    given.raise(lane.id(), Range.ALL, offset);
+    note(lane, offset, false);
+  }
+
+  private void note(LiveLanes.Located lane, long next, boolean sealed) {
+    long stamp = HistoryStamps.at(lane.extent().history(), next - 1);
+    bookmark.noteRead(new StampedOffset(lane.id(), next, stamp, sealed));
+  }
+
+  private boolean give(LiveLanes.Located lane, Page page) {
     for (Page.Reader reader = new Page.Reader(page); reader.hasNext(); ) {
       Page.Item item = reader.nextItem();
       Delivery delivery = item.decode(1);
@@ -184,7 +200,7 @@ public final class LiveReader {
           return false;
         }
         receiver.onMessage(delivery);
-        given.raise(item.lane(), Range.ALL, item.offset() + 1);
+        pass(lane, item.offset() + 1);
       }
     }
     return true;

@@ -3,7 +3,6 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.sim.cluster.SimNode;
 import dev.braid.broker.Tuning;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.GroupSettings;
@@ -20,6 +19,7 @@ import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimAdmin;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimGroup;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.cluster.SimWorker;
 import dev.braid.sim.world.World;

@@ -50,7 +50,6 @@ class OpenBugsIT {
       cases = {
         "client-reaches-the-original",
         "commands-starve-retention",
-        "copier-through-a-rollback",
         "parked-sub-keys-slow-a-split"
       })
   @KnownBug(value = KnownBug.OF_EACH_CASE, failure = "1 show their bug")

@@ -1,6 +1,8 @@
 package dev.braid.archive.format;
 
 import dev.braid.history.Offsets;
+import dev.braid.history.StampedOffset;
+import dev.braid.protocol.codec.Since;
 import java.util.List;
 
 /**
@@ -10,6 +12,7 @@ import java.util.List;
  * @param timeMillis when the cluster saved its last receipt, which is just before it was written
  * @param objects those that are new since the last
  * @param archived how far all the objects so far reach
+ * @param stamps the histories of those offsets
  */
 public record Manifest(
     Start start,
@@ -17,8 +20,19 @@ public record Manifest(
     long timeMillis,
     List<DataObject> objects,
     List<Offsets.Row> archived,
-    TopicState topic) {
+    TopicState topic,
+    @Since(5) List<StampedOffset> stamps) {
   static final Packed<Manifest> PACKED = new Packed<>(Manifest.class);
+
+  public Manifest(
+      Start start,
+      long number,
+      long timeMillis,
+      List<DataObject> objects,
+      List<Offsets.Row> archived,
+      TopicState topic) {
+    this(start, number, timeMillis, objects, archived, topic, List.of());
+  }
 
   /**
    * How the archive began. A seek gives a group another ID, and might leave a gap.

@@ -23,7 +23,11 @@ public final class Packed<T> {
   }
 
   public byte[] pack(T value) {
-    return packBytes(codec.in(WRITTEN).encode(value));
+    try {
+      return packBytes(codec.in(WRITTEN).encode(value));
+    } catch (IllegalArgumentException tooNew) { // Only a raised cluster gives such a value.
+      return packBytes(codec.in(Format.CURRENT).encode(value), Format.CURRENT);
+    }
   }
 
   /** The name is for the error, if the bytes are damaged or a later release's. */
@@ -37,8 +41,12 @@ public final class Packed<T> {
   }
 
   static byte[] packBytes(byte[] bytes) {
+    return packBytes(bytes, WRITTEN);
+  }
+
+  private static byte[] packBytes(byte[] bytes, int format) {
     byte[] compressed = Zstd.compress(bytes, FASTEST);
-    ByteWriter out = new ByteWriter(HEAD_BYTES + compressed.length).int32(0).int8(WRITTEN);
+    ByteWriter out = new ByteWriter(HEAD_BYTES + compressed.length).int32(0).int8(format);
     return Checksum.stamp(out.raw(compressed, 0, compressed.length).finish());
   }
 

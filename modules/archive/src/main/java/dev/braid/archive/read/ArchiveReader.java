@@ -65,6 +65,7 @@ public final class ArchiveReader {
     if (finished && reader.first <= reader.last) {
       bookmark.moveTo(reader.last + 1, 0);
       bookmark.given().raise(newest.archived());
+      bookmark.noteArchived(newest.stamps());
     }
     return finished;
   }

@@ -1,7 +1,6 @@
 package dev.braid.archive.write;
 
 import dev.braid.archive.format.Archive;
-import dev.braid.archive.format.DataObject;
 import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.Index;
 import dev.braid.archive.format.Manifest;
@@ -104,15 +103,14 @@ final class Attempt implements AutoCloseable {
   private final class Uploader implements PageSink {
     @Override
     public Runnable prepare(List<SlicePages> batch) {
-      List<Integer> groups = batch.stream().map(SlicePages::group).distinct().toList();
-      DataObject object = DataObject.write(archive, batch);
+      Receipt receipt = Receipt.write(archive, batch);
       return () -> {
         if (rollbacks.findsBefore(batch, admin)) {
           send(Receipt.PACKED.pack(Receipt.ROLLED_BACK));
           throw Repeats.rolledBack(archive);
         }
-        manifests.expect(object);
-        send(Receipt.PACKED.pack(new Receipt(groups, object)));
+        manifests.expect(receipt.object());
+        send(Receipt.PACKED.pack(receipt));
       };
     }
 

@@ -10,10 +10,14 @@ import dev.braid.archive.format.TopicState;
 import dev.braid.client.PageSink;
 import dev.braid.history.Offsets;
 import dev.braid.history.Span;
+import dev.braid.history.StampedOffset;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.SlicePages;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -56,17 +60,17 @@ final class Keeper implements PageSink {
       readNewest(); // Another keeper has had the receipts between.
     }
     requireGroup(part.group(), last.start().keeperGroup());
-    List<DataObject> objects =
+    List<Receipt> receipts =
         receiptsIn(part).stream()
             .gather(Gatherers.mapConcurrent(CONCURRENT_READS, this::verified))
             .toList();
     Optional<Observation> observation = observations.get();
     long millis = timeOf(part);
-    Manifest next = next(objects, observation, millis);
+    Manifest next = next(receipts, observation, millis);
     while (isNews(next) && !add(next)) {
       readNewest();
       requireGroup(part.group(), last.start().keeperGroup());
-      next = next(objects, observation, millis);
+      next = next(receipts, observation, millis);
     }
     if (isNews(next)) {
       last = next;
@@ -111,13 +115,13 @@ final class Keeper implements PageSink {
   }
 
   /** A copier may have been given a copy of the bucket. */
-  private DataObject verified(Receipt receipt) {
+  private Receipt verified(Receipt receipt) {
     if (receipt.equals(Receipt.ROLLED_BACK)) {
       throw Repeats.rolledBack(archive);
     }
     receipt.groups().forEach(group -> requireGroup(group, last.start().copiersGroup()));
     archive.require(receipt.object());
-    return receipt.object();
+    return receipt;
   }
 
   private void requireGroup(int group, int expected) {
@@ -130,11 +134,14 @@ final class Keeper implements PageSink {
     return !next.objects().isEmpty() || !next.topic().equals(last.topic());
   }
 
-  private Manifest next(List<DataObject> objects, Optional<Observation> observation, long millis) {
+  private Manifest next(List<Receipt> receipts, Optional<Observation> observation, long millis) {
     Offsets archived = Offsets.of(last.archived());
     List<DataObject> listed = new ArrayList<>();
     List<DataObject> repeated = new ArrayList<>();
-    for (DataObject object : objects) {
+    Set<StampedOffset> stamps = new LinkedHashSet<>(last.stamps());
+    for (Receipt receipt : receipts) {
+      DataObject object = receipt.object();
+      stamps.addAll(receipt.stamps());
       repeated.add(object.withSpans(archived.passed(object.spans())));
       List<Span> fresh = new ArrayList<>();
       for (Span span : object.spans()) {
@@ -152,7 +159,12 @@ final class Keeper implements PageSink {
             .filter(it -> it.beganAfter(overtakenNanos))
             .map(it -> it.update(last.topic(), archived, number))
             .orElse(last.topic());
-    return new Manifest(last.start(), number, millis, listed, archived.rows(), topic);
+    stamps.removeIf(
+        it ->
+            archived.rowsIn(it.lane(), Range.ALL).stream()
+                .noneMatch(row -> row.offset() == it.next()));
+    return new Manifest(
+        last.start(), number, millis, listed, archived.rows(), topic, List.copyOf(stamps));
   }
 
   /** False for the middle of a lane that is long retired, and so was archived whole. */

@@ -1,7 +1,6 @@
 package dev.braid.archive.write;
 
 import dev.braid.archive.format.Archive;
-import dev.braid.archive.format.DataObject;
 import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.Receipt;
@@ -164,11 +163,19 @@ final class ModelTopic implements Store {
   }
 
   private void upload(List<SlicePages> batch) {
-    byte[] value =
-        Receipt.PACKED.pack(new Receipt(List.of(COPIERS), DataObject.write(archive, batch)));
+    byte[] value = Receipt.PACKED.pack(Receipt.write(archive, batch));
     receipts.add(
         new Page.Item(
             1, receipts.size(), 0, Records.encode(new MessageId(2, 0), Message.of("", "", value))));
+  }
+
+  /** Copies a lane again, with another message in the place of its first, and the same last. */
+  void copyAnotherHistory() {
+    Lane lane = lanes.stream().filter(it -> it.items.size() > 1).findFirst().orElseThrow();
+    Message first = lane.items.getFirst().decode(1).message();
+    byte[] record = Records.encode(new MessageId(3, 0), first);
+    lane.items.set(0, new Page.Item(lane.info.id(), 0, 1_000L + sent.size(), record));
+    upload(List.of(slice(COPIERS, lane.info.id(), lane.info.range(), lane.items, 0)));
   }
 
   /** As if its receipt had been lost. */

@@ -6,6 +6,7 @@ import dev.braid.broker.storage.PageReader;
 import dev.braid.broker.storage.PageRequest;
 import dev.braid.broker.storage.ReadResult;
 import dev.braid.protocol.model.Era;
+import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Page;
@@ -158,6 +159,7 @@ final class LaneReads {
     long born = Era.timeOfDay(lane.birth().timeMillis());
     boolean closed = lane.isSealed() || lane.isFrozen();
     List<LaneInfo> children = lane.seal().map(Seal::children).orElse(List.of());
+    List<HistoryStamp> history = lane.history();
     BiConsumer<Long, Long> answer =
         (from, to) ->
             done.accept(
@@ -172,7 +174,8 @@ final class LaneReads {
                         closed,
                         children,
                         Era.timeOfDay(latest),
-                        lane.birth().earlier())));
+                        lane.birth().earlier(),
+                        history)));
     int era = start == end ? 0 : Era.of(lane.index().millisAt(start));
     if (start == end || era != Era.of(context.lanes().clock().timeMillis())) {
       answer.accept(start, end); // A time of day may come twice in it.

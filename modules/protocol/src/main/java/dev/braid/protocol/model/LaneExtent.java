@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param children empty unless it is sealed
  * @param timeMillis no message from {@code end} on is earlier than this time of day; or 0
  * @param earlier the nearest ancestors that had messages, if they are known
+ * @param history the stamps of its messages
  */
 public record LaneExtent(
     long start,
@@ -27,7 +28,8 @@ public record LaneExtent(
     boolean closed,
     List<LaneInfo> children,
     @Since(5) long timeMillis,
-    @Since(5) Optional<List<Earlier>> earlier) {
+    @Since(5) Optional<List<Earlier>> earlier,
+    @Since(5) List<HistoryStamp> history) {
   /** An ancestor, and the offset at which it was sealed. */
   public record Earlier(long lane, Range range, long end) {}
 
@@ -40,6 +42,17 @@ public record LaneExtent(
       long droppedMillis,
       boolean closed,
       List<LaneInfo> children) {
-    this(start, from, to, end, bornMillis, droppedMillis, closed, children, 0, Optional.empty());
+    this(
+        start,
+        from,
+        to,
+        end,
+        bornMillis,
+        droppedMillis,
+        closed,
+        children,
+        0,
+        Optional.empty(),
+        List.of());
   }
 }
