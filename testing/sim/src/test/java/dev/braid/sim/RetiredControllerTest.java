@@ -126,9 +126,6 @@ class RetiredControllerTest {
   }
 
   @Test
-  @KnownBug(
-      value = "two-clusters-after-a-rollback",
-      failure = "Error: Expecting value to be false but was true")
   void norWhileTheLaterControllerIsElecting() {
     retire(founders);
     world.runFor(40 * SECOND);
@@ -221,6 +218,22 @@ class RetiredControllerTest {
     assertThat(panics).hasSize(3).hasOnlyElementsOfType(WrongFolderException.class);
     founders.forEach(SimNode::start);
     assertThatOnlyTheOthersServe();
+  }
+
+  @Test
+  void andWhatItHasAcknowledgedIsCopiedToTheLaterOne() {
+    List<SimNode> later = retire(founders);
+    world.runFor(40 * SECOND);
+    later.forEach(it -> it.machine().losePower());
+    rollback.goBack();
+    rollback.send("orders", IntStream.range(0, 30).mapToObj(i -> "stray" + i));
+
+    later.forEach(SimNode::start);
+    world.runFor(20 * SECOND);
+
+    assertThat(panics).hasSize(3).allMatch(it -> it.getMessage().contains("has all its messages"));
+    cluster.updateSeeds();
+    rollback.assertThatAllIsStored();
   }
 
   @Test

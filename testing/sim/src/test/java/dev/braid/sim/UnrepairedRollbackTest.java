@@ -15,15 +15,20 @@ import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What is not repaired after two of the controller's three disks have gone back. */
+/**
+ * Nodes that are not taken back, and must copy their messages, after two of the controller's three
+ * disks have gone back.
+ */
 class UnrepairedRollbackTest {
   private final SimCluster cluster = SimCluster.launch(World.scripted(), 3, 1, Tuning.DEFAULT);
   private final World world = cluster.world();
+  private final List<Throwable> panics = new ArrayList<>();
 
   @BeforeEach
   void createATopic() {
@@ -32,22 +37,66 @@ class UnrepairedRollbackTest {
   }
 
   @Test
-  @KnownBug(value = "refused-after-a-rollback", failure = "this folder is newer than the backup")
-  void aForgottenNodeIsTakenBackThoughItHasNoMajority() {
+  void aForgottenNodesMessagesAreTakenBackThoughItHasNoMajority() {
     Rollback rollback = new Rollback(cluster);
-    cluster.addNode();
+    SimNode added = cluster.addNode();
+    added.machine().onPanic(panics::add);
     drain(3);
     rollback.send("orders", rollback.ledLogs());
 
     rollback.goBack();
 
+    emptyOnceItSaysSo(added);
     rollback.assertThatAllIsDelivered("orders");
+  }
+
+  @Test
+  void soAreThoseOfLanesThatOnlyItKnowsThoughItIsStartedTwice() {
+    Rollback rollback = new Rollback(cluster);
+    SimNode added = cluster.addNode();
+    added.machine().onPanic(panics::add);
+    drain(3);
+    rollback.send("orders", rollback.ledLogs());
+    cluster.admin().split(cluster.admin().openLanes("orders").getFirst().id(), 3);
+    rollback.send("orders", rollback.ledLogs());
+
+    rollback.goBack();
+    cluster.await("it stops", () -> !added.isRunning());
+    world.runFor(10 * SECOND);
+    added.start();
+
+    emptyOnceItSaysSo(added);
+    rollback.assertThatAllIsDelivered("orders");
+  }
+
+  @Test
+  @KnownBug(value = "refused-after-a-rollback", failure = "could not find the following")
+  void soAreThoseOfATopicThatOnlyItKnows() {
+    Rollback rollback = new Rollback(cluster);
+    SimNode added = cluster.addNode();
+    added.machine().onPanic(panics::add);
+    drain(3);
+    cluster.admin().createTopic("refunds", 3, TopicSettings.DEFAULT);
+    rollback.send("refunds", rollback.ledLogs());
+
+    rollback.goBack();
+    cluster.await("it stops", () -> !added.isRunning());
+    world.runFor(10 * SECOND);
+
+    assertThat(panics.getFirst()).hasMessageContaining("'braid node export' reads them");
+    rollback.assertThatAllIsStored();
+  }
+
+  private void emptyOnceItSaysSo(SimNode node) {
+    cluster.await("it stops", () -> !node.isRunning());
+    assertThat(panics.getFirst()).hasMessageContaining("has all its messages");
+    node.machine().disk().wipe();
+    node.start();
   }
 
   /** The fourth node brings the old copies' directories up to date, so no disk is a stranger. */
   @Test
-  @KnownBug(value = "refused-after-a-rollback", failure = "this folder is newer than the backup")
-  void aDiskIsTakenBackThoughTwoOldCopiesHaveAdmittedItsEmptyMountPoint() {
+  void soAreADisksThoughTwoOldCopiesHaveAdmittedItsEmptyMountPoint() {
     cluster.addNode();
     world.runFor(10 * SECOND);
     List<SimNode> founders = cluster.nodes().subList(0, 3);
@@ -70,6 +119,7 @@ class UnrepairedRollbackTest {
 
     third.machine().kill();
     third.machine().disk().restore(own);
+    third.machine().onPanic(panics::add);
     third.start();
 
     world.runFor(10 * SECOND);

@@ -2,6 +2,8 @@ package dev.braid.broker.cluster;
 
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -13,6 +15,19 @@ import java.util.stream.Stream;
  * controller's disks went back, or a restore was not declared and missed the node.
  */
 public record Fork(int node, ClusterMetadata ofNode, ClusterMetadata ofController) {
+  /** Whether a peer is of another history, or has yet to hear that its ID has run elsewhere. */
+  public static boolean isShownBy(PeerMessage.Introduce peer, ClusterMetadata metadata) {
+    NodeInfo it = peer.node();
+    long version = peer.point().version();
+    return metadata.lacks(peer.point())
+        || (version > 0
+            && version < metadata.lastChanges().seenAt(it.id())
+            && metadata
+                .node(it.id())
+                .filter(listed -> listed.up() && !listed.info().address().equals(it.address()))
+                .isPresent());
+  }
+
   /**
    * Whether the node may give up its metadata. The controller must know all of its lasting changes,
    * so that no ID or generation has two meanings; and have one of its own, so that of two histories
@@ -39,7 +54,7 @@ public record Fork(int node, ClusterMetadata ofNode, ClusterMetadata ofControlle
    * Whether every replica of the controller took part in a restart that it has forgotten. Two disks
    * that go back past a restart which the third has witnessed count as lost, and open nothing.
    */
-  private boolean isRestore() {
+  public boolean isRestore() {
     return !ofController.knows(lastRestart(ofNode))
         && ofController.log(Ids.CONTROLLER_LOG).orElseThrow().voters().stream()
             .filter(it -> ofNode.hasPassed(ofController.history().at(it.generation())))
@@ -63,6 +78,33 @@ public record Fork(int node, ClusterMetadata ofNode, ClusterMetadata ofControlle
   private boolean isIntact(LogInfo log, Predicate<ReplicaId> counts) {
     long intact = log.voters().stream().filter(counts).filter(it -> !hasRun(it.node())).count();
     return log.term() > 0 && 2 * intact > log.voters().size();
+  }
+
+  /**
+   * Whether this node, and most voters of one of its logs, run elsewhere in the controller's
+   * history. The first ones may have served beside those, and nothing that is sent to their IDs
+   * reaches them. Of two histories, only the one without the later restart is ousted.
+   */
+  public boolean isOusted(NodeInfo self) {
+    boolean isEarlier =
+        ofController.hasPassed(ofNode.point())
+            || (isAccident()
+                && ofController.knows(lastRestart(ofNode))
+                && !ofNode.knows(lastRestart(ofController)));
+    return isEarlier
+        && ofNode.node(node).filter(it -> it.info().equals(self)).isPresent()
+        && runsElsewhere(node)
+        && ofNode.logsOfLanes().stream()
+            .map(log -> log.voters().stream().map(ReplicaId::node).toList())
+            .filter(voters -> voters.contains(node))
+            .anyMatch(
+                voters -> 2 * voters.stream().filter(this::runsElsewhere).count() > voters.size());
+  }
+
+  private boolean runsElsewhere(int id) {
+    var here = ofNode.node(id).map(it -> it.info().address());
+    var there = ofController.node(id).filter(NodeStatus::up).map(it -> it.info().address());
+    return hasRun(id) && there.isPresent() && !there.equals(here);
   }
 
   /** Whether the controller has taken changes back from this node's history before. */

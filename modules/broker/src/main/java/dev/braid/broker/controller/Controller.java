@@ -4,6 +4,7 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.Fork;
 import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.LastChanges;
 import dev.braid.broker.cluster.NodeContext;
@@ -154,7 +155,7 @@ public final class Controller implements StateMachine {
 
   /** The node is shown this history, and may then offer its own. */
   public void onForked(PeerMessage.Introduce peer) {
-    if (leader != null && metadata.lacks(peer.point())) {
+    if (leader != null && Fork.isShownBy(peer, metadata)) {
       var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
       node.peers().sendToAddress(peer.node().address(), new PeerMessage.Invitation(whole));
     }

@@ -19,8 +19,8 @@ import java.util.TreeMap;
 
 /**
  * Once the controller has left all of its earlier nodes, old copies of their disks know no node
- * that could contradict them. So each node remembers where voters were, and the controller's leader
- * keeps dialling there. It sends its metadata to whichever answers, for a {@link RetirementCheck}.
+ * that could contradict them. So each node remembers where voters were, and the controller's voters
+ * keep dialling there. Each sends its metadata to whichever answers, for a {@link RetirementCheck}.
  */
 final class FormerVoterWatch {
   static final long REDIAL_NANOS = 200 * Clock.MILLISECOND;
@@ -30,6 +30,9 @@ final class FormerVoterWatch {
 
   private static final long OTHER_CLUSTER_NANOS = 10 * Clock.SECOND;
   private static final long SHARE_NANOS = Clock.SECOND;
+
+  /** A voter dials on through an election. One that a restore missed must stop nothing. */
+  private static final long ELECTION_NANOS = 3 * Clock.SECOND;
 
   private record Place(Address address, long incarnation) {}
 
@@ -41,6 +44,7 @@ final class FormerVoterWatch {
   private long notedVersion;
   private long reviewedVersion;
   private long shareAt;
+  private long dialUntil = Long.MIN_VALUE;
 
   FormerVoterWatch(NodeContext node, NodeFolder folder) {
     this.node = node;
@@ -81,7 +85,8 @@ final class FormerVoterWatch {
     }
   }
 
-  void tick(boolean leadsController) {
+  void tick(boolean controllerAnswers) {
+    dialUntil = controllerAnswers ? node.nanos() + ELECTION_NANOS : dialUntil;
     if (notedVersion != metadata.version()) {
       noteVoters();
     }
@@ -93,7 +98,7 @@ final class FormerVoterWatch {
       var list = new PeerMessage.VotersLeft(folder.formerVoters().all());
       node.peers().sendToAll(List.copyOf(voters.keySet()), list);
     }
-    if (!leadsController) {
+    if (node.nanos() > dialUntil || !voters.containsKey(node.id())) {
       reviewedVersion = 0;
       probeOnly(List.of());
     } else if (reviewedVersion != metadata.version()) {

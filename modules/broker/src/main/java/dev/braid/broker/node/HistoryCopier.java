@@ -1,5 +1,6 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
@@ -64,11 +65,30 @@ final class HistoryCopier {
     LEFT
   }
 
+  /** The cluster that is to get the messages. */
+  interface Target {
+    ClusterMetadata directory();
+
+    boolean hasTopic(int id);
+
+    /**
+     * Whether it has taken back the directory of the folder's history. If not, a topic or a lane
+     * that it lacks need not have been deleted.
+     */
+    boolean isMerged();
+
+    /** If so, last entries of that folder that differ may be ones that never committed. */
+    boolean mayOnlyBeAheadOf(ReplicaFolders.Name folder);
+
+    void send(PeerMessage.ToLeader question);
+  }
+
   /** The log may lack the lane's messages from that offset on; and surely does, if it is proven. */
   private record Rest(Lane lane, long from, boolean proven) {}
 
   private final NodeContext node;
   private final ReplicaFolders.Name name;
+  private final Target target;
   private final Folder folder;
   private final ArrayDeque<Lane> uncompared = new ArrayDeque<>();
   private final ArrayDeque<Rest> rests = new ArrayDeque<>();
@@ -81,7 +101,10 @@ final class HistoryCopier {
   private long call;
   private Consumer<Result> onAnswer;
 
-  HistoryCopier(NodeContext node, ReplicaFolders.Name name) {
+  private boolean leavesSome;
+
+  HistoryCopier(NodeContext node, ReplicaFolders.Name name, Target target) {
+    this.target = target;
     this.node = node;
     this.name = name;
     this.folder = node.disk().open(name.text());
@@ -112,12 +135,11 @@ final class HistoryCopier {
   private void onLoaded(StoredLanes lanes) {
     stored = lanes;
     stored.lanes().all().stream()
-        .filter(
-            it ->
-                it.index().start() < it.end()
-                    && node.metadata().topic(it.info().topic()).isPresent())
+        .filter(it -> it.index().start() < it.end())
         .sorted(Comparator.comparingInt(it -> it.info().epoch()))
         .forEach(uncompared::add);
+    leavesSome =
+        uncompared.removeIf(it -> !target.hasTopic(it.info().topic())) && !target.isMerged();
     compareNext();
   }
 
@@ -136,15 +158,8 @@ final class HistoryCopier {
     }
   }
 
-  /**
-   * A replica that gave way had saved nothing, so its last entries may be ones that never
-   * committed.
-   */
   private boolean provesFork(Rest rest) {
-    var replica = new ReplicaId(node.id(), name.generation());
-    boolean gaveWay =
-        name.displacedAt() < node.metadata().lastChanges().displacedAt(name.log(), replica);
-    return rest.proven && (!gaveWay || rest.from < stored.committed(rest.lane.id()).end());
+    return rest.proven && (!target.mayOnlyBeAheadOf(name) || rest.from < stored.committed(rest.lane.id()).end());
   }
 
   /** The log has had the messages below {@code low}, and lacks those from {@code high} on. */
@@ -175,9 +190,15 @@ final class HistoryCopier {
                   }
                 });
           } else {
-            onCompared(new Rest(lane, low, false));
+            onCompared(
+                new Rest(
+                    lane, low, !(result instanceof Result.Messages) && wasNeverBorn(lane.info())));
           }
         });
+  }
+
+  private boolean wasNeverBorn(LaneInfo lane) {
+    return !target.isMerged() && target.directory().lineage().precedes(lane);
   }
 
   private static Optional<MessageId> firstId(Page page) {
@@ -187,7 +208,9 @@ final class HistoryCopier {
   }
 
   private void onCompared(Rest rest) {
-    if (rest.from < rest.lane.end()) {
+    if (!rest.proven && !target.isMerged()) {
+      leavesSome = true; // The folder may be of any age, and these delivered and dropped long ago.
+    } else if (rest.from < rest.lane.end()) {
       rests.add(rest);
     }
     compareNext();
@@ -196,7 +219,12 @@ final class HistoryCopier {
   private void copyNext() {
     Rest rest = rests.poll();
     if (rest == null) {
-      copyWatermarks(new ArrayDeque<>(stored.lanes().catalog().topics()), 0);
+      copyWatermarks(
+          new ArrayDeque<>(
+              stored.lanes().catalog().topics().stream()
+                  .filter(it -> target.hasTopic(it.id()))
+                  .toList()),
+          0);
     } else {
       readRecords(
           rest.lane.id(),
@@ -280,7 +308,7 @@ final class HistoryCopier {
 
   /** Any lane that has had one of its positions, in any log. */
   private List<Operation.ReadLane> placesOfRepeats(LaneInfo source) {
-    return node.metadata().lineage().lanes().stream()
+    return target.directory().lineage().lanes().stream()
         .filter(it -> it.topic() == source.topic() && it.range().overlaps(source.range()))
         .map(it -> new Operation.ReadLane(it.id(), source.range(), shared.getOrDefault(it, 0L)))
         .toList();
@@ -288,7 +316,7 @@ final class HistoryCopier {
 
   /** Last, since the log then drops a named producer's replay of what they cover. */
   private void copyWatermarks(ArrayDeque<TopicInfo> topics, long from) {
-    if (topics.isEmpty()) {
+    if (topics.isEmpty() || leavesSome) {
       markAsCopied();
       return;
     }
@@ -308,7 +336,9 @@ final class HistoryCopier {
   }
 
   private void markAsCopied() {
-    if (state == State.COPYING) {
+    if (!target.isMerged()) {
+      end(leavesSome ? State.LEFT : State.COPIED); // Its replica opens again at the next start.
+    } else if (state == State.COPYING) {
       folder.write(Recovery.COPIED_FILE, 0, new byte[1]);
       folder.sync(() -> end(State.COPIED));
     }
@@ -335,12 +365,22 @@ final class HistoryCopier {
   }
 
   private void readLive(Operation.ReadLane read, Consumer<Result> then) {
-    ask(id -> new PeerMessage.ReadToCompare(Ids.logOf(read.lane()), id, read), then);
+    int log = Ids.logOf(read.lane());
+    if (hasLog(log)) {
+      ask(id -> new PeerMessage.ReadToCompare(log, id, read), then);
+    } else {
+      node.loop().execute(() -> then.accept(Result.Failed.of(Problem.Code.INVALID, "no log")));
+    }
+  }
+
+  private boolean hasLog(int log) {
+    return target.isMerged() || target.directory().log(log).filter(it -> it.term() > 0).isPresent();
   }
 
   private void commit(Command command, LongConsumer then) {
+    int log = hasLog(name.log()) ? name.log() : Ids.CONTROLLER_LOG + 1;
     ask(
-        id -> new PeerMessage.CopyIn(name.log(), id, command),
+        id -> new PeerMessage.CopyIn(log, id, command),
         result -> then.accept(((Result.Messages) result).page().from()));
   }
 
@@ -372,18 +412,21 @@ final class HistoryCopier {
 
   private void repeat(long id, PeerMessage.ToLeader question) {
     if (call == id && state == State.COPYING) {
-      node.peers().sendToLeader(question);
+      target.send(question);
       node.loop().schedule(RETRY_NANOS, () -> repeat(id, question));
     }
   }
 
-  void onAnswer(PeerMessage.CopierAnswer answer) {
+  /** Says whether that was the answer that it waited for. */
+  boolean onAnswer(PeerMessage.CopierAnswer answer) {
     boolean retry =
         answer.result() instanceof Result.Failed it && it.problem().code() != Problem.Code.INVALID;
-    if (answer.call() == call && !retry) {
+    boolean awaited = answer.call() == call && !retry;
+    if (awaited) {
       call = 0;
       onAnswer.accept(answer.result());
     }
+    return awaited;
   }
 
   void end(State last) {

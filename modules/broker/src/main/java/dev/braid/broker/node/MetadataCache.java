@@ -54,6 +54,7 @@ public final class MetadataCache {
   final OldCopyCheck oldCopies;
   final FormerVoterWatch formerVoters;
   final RetirementCheck retirement;
+  final FinalCopy finalCopy;
   private Replicas replicas;
   private LogLoads loads = LogLoads.UNKNOWN;
   private int controller = Ids.NO_NODE;
@@ -76,13 +77,14 @@ public final class MetadataCache {
     this.fence = node.peers().fence();
     this.folder = new NodeFolder(node);
     this.gate = new CatalogGate(metadata);
-    this.offers = new Offers(node, this::isAnswered);
+    this.finalCopy = new FinalCopy(node);
+    this.offers = new Offers(node, this::isAnswered, finalCopy);
     this.search = new ControllerSearch(node);
     this.splits = new SplitNews(node);
     this.founding = new Founding(node);
     this.oldCopies = new OldCopyCheck(node);
     this.formerVoters = new FormerVoterWatch(node, folder);
-    this.retirement = new RetirementCheck(node);
+    this.retirement = new RetirementCheck(node, finalCopy);
     this.startedAt = node.nanos();
   }
 
@@ -90,6 +92,7 @@ public final class MetadataCache {
     folder.read(
         saved -> {
           replicas = hosted;
+          finalCopy.replicas = hosted;
           saved.ifPresent(this::load);
           savedVersion = metadata.version();
           folder.discardDraft();
@@ -192,7 +195,7 @@ public final class MetadataCache {
       beat();
     }
     founding.tick(replicas);
-    formerVoters.tick(isAnswered() && controller() == node.id());
+    formerVoters.tick(isAnswered());
     folder.tick();
     saveIfDue(now);
   }
@@ -381,7 +384,8 @@ public final class MetadataCache {
     if (fork.mayRecover()) {
       offers.offerTo(from, fork);
     } else if (!fork.mayGiveWay()) {
-      throw new RolledBackException(Ids.CONTROLLER_LOG, "this node has another history");
+      offers.stop(
+          fork, new RolledBackException(Ids.CONTROLLER_LOG, "this node has another history"));
     } else if (!saving) {
       LOG.warn("the controller has lost some news: this node goes back to its directory");
       node.marks().hit("node.directory_given_up");
@@ -397,7 +401,11 @@ public final class MetadataCache {
 
   void onInvitation(int from, PeerMessage.Update update) {
     Fork fork = new Fork(node.id(), metadata, update.toDirectory());
-    if (fork.mayRecover() ? fork.isAccident() : fork.isPartlyRecovered() && fork.mayGiveWay()) {
+    if (fork.isOusted(node.settings().self())) {
+      offers.stopAsOusted(fork);
+    } else if (fork.mayRecover()
+        ? fork.isAccident()
+        : fork.isPartlyRecovered() && fork.mayGiveWay()) {
       onForkedUpdate(from, update);
     }
   }

@@ -20,9 +20,11 @@ final class Offers {
   private final ClusterMetadata metadata;
   private final Fence fence;
   private final BooleanSupplier hasController;
+  private final FinalCopy finalCopy;
   private String refusal = "";
 
-  Offers(NodeContext node, BooleanSupplier hasController) {
+  Offers(NodeContext node, BooleanSupplier hasController, FinalCopy finalCopy) {
+    this.finalCopy = finalCopy;
     this.node = node;
     this.metadata = node.metadata();
     this.fence = node.peers().fence();
@@ -65,11 +67,29 @@ final class Offers {
     if (fork.mayRecover() && fork.hasIntactLog(_ -> true)) {
       offerTo(from, fork);
     } else if (notice.directory().forksFrom(metadata) && !isTakenBack(fork)) {
-      throw new WrongFolderException(
-          "this folder is newer than the backup that the cluster was restored from:"
-              + " move it aside, and start the node on an empty one. If you meant no restore,"
-              + " it may have the only copy of some messages: 'braid node export' reads them");
+      stop(
+          fork,
+          new WrongFolderException(
+              "this folder is newer than the backup that the cluster was restored from:"
+                  + " move it aside, and start the node on an empty one. If you meant no restore,"
+                  + " it may have the only copy of some messages: 'braid node export' reads them"));
     }
+  }
+
+  void stopAsOusted(Fork fork) {
+    stop(
+        fork,
+        new WrongFolderException(
+            "other nodes have taken the place of this one and of its peers. It may have the only"
+                + " copy of some messages: 'braid node export' reads them"));
+  }
+
+  /** What a restore of stopped nodes has dropped was meant to go. */
+  void stop(Fork fork, RuntimeException why) {
+    if (fork.isRestore()) {
+      throw why;
+    }
+    finalCopy.begin(fork.ofController(), why);
   }
 
   /** A node that is behind may have gone on reporting it as a stranger. */

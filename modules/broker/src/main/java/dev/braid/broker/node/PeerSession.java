@@ -103,6 +103,9 @@ final class PeerSession implements Session.Stage {
       connection.send(node.peers().encode(dispatcher.echo(ping)));
     } else if (message instanceof PeerMessage.ControllerMoved) {
       dispatcher.onPeerMessage(peer, message);
+    } else if (introduced == null && isOfACopier(message)) {
+      dispatcher.onCopierQuestion(
+          (PeerMessage.ToLeader) message, answer -> connection.send(node.peers().encode(answer)));
     } else if (introduced == null
         || !fence.isAhead(introduced)
         || message instanceof PeerMessage.Introduce) {
@@ -119,6 +122,11 @@ final class PeerSession implements Session.Stage {
         releaseEarly();
       }
     }
+  }
+
+  private boolean isOfACopier(PeerMessage message) {
+    return theirClusterId == fence.clusterId()
+        && (message instanceof PeerMessage.ReadToCompare || message instanceof PeerMessage.CopyIn);
   }
 
   /** To have asked a peer for news must not take this node from a controller that answers. */

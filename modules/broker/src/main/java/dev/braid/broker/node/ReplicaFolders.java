@@ -1,5 +1,7 @@
 package dev.braid.broker.node;
 
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.store.Recovery;
@@ -55,6 +57,35 @@ public final class ReplicaFolders {
 
     String text() {
       return "log-" + log + "-" + generation + (displacedAt == 0 ? "" : "-" + displacedAt);
+    }
+  }
+
+  private record OwnCluster(NodeContext node) implements HistoryCopier.Target {
+    @Override
+    public ClusterMetadata directory() {
+      return node.metadata();
+    }
+
+    @Override
+    public boolean hasTopic(int id) {
+      return node.metadata().topic(id).isPresent();
+    }
+
+    @Override
+    public boolean isMerged() {
+      return true;
+    }
+
+    /** A replica that gave way had saved nothing. */
+    @Override
+    public boolean mayOnlyBeAheadOf(Name folder) {
+      var replica = new ReplicaId(node.id(), folder.generation);
+      return folder.displacedAt < node.metadata().lastChanges().displacedAt(folder.log, replica);
+    }
+
+    @Override
+    public void send(PeerMessage.ToLeader question) {
+      node.peers().sendToLeader(question);
     }
   }
 
@@ -143,7 +174,9 @@ public final class ReplicaFolders {
             && node.metadata().version() > 0
             && hasMessages(folder)
             && !copiers.containsKey(folder)) {
-          copiers.put(folder, new HistoryCopier(node, Name.parse(folder).orElseThrow()));
+          copiers.put(
+              folder,
+              new HistoryCopier(node, Name.parse(folder).orElseThrow(), new OwnCluster(node)));
           copiers.get(folder).start();
         }
       }

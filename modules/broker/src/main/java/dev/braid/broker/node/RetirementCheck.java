@@ -21,13 +21,15 @@ final class RetirementCheck {
   private static final long WAIT_NANOS = 5 * FormerVoterWatch.REDIAL_NANOS / 2;
 
   private final NodeContext node;
+  private final FinalCopy finalCopy;
   private long waitUntil = Long.MIN_VALUE;
   private boolean awaitsAPeer;
 
   /** The later metadata beside this node's; or null. */
   private Fork fork;
 
-  RetirementCheck(NodeContext node) {
+  RetirementCheck(NodeContext node, FinalCopy finalCopy) {
+    this.finalCopy = finalCopy;
     this.node = node;
   }
 
@@ -70,11 +72,14 @@ final class RetirementCheck {
     if (fork != null && !fork.isControllerRetired()) {
       fork = null;
     } else if (fork != null && !fork.ofNode().knows(node.metadata().point())) {
-      throw new WrongFolderException(
-          "this folder and other old ones have begun a second cluster: the controller has moved to "
-              + leader()
-              + ". 'braid node export' reads any messages that they have saved. Then empty them;"
-              + " or if you meant a restore, declare it with 'braid cluster restore'");
+      finalCopy.begin(
+          fork.ofNode(),
+          new WrongFolderException(
+              "this folder and other old ones have begun a second cluster: the controller has moved"
+                  + " to "
+                  + leader()
+                  + ". 'braid node export' reads any messages that they have saved. Then empty"
+                  + " them; or if you meant a restore, declare it with 'braid cluster restore'"));
     }
   }
 

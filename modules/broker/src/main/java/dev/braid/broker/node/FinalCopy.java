@@ -1,0 +1,173 @@
+package dev.braid.broker.node;
+
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.log.replica.Replica;
+import java.util.List;
+import dev.braid.broker.WrongFolderException;
+import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.codec.Format;
+import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.Address;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Connection;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a node that has no place in the cluster's history. It may have the only copies of
+ * acknowledged messages, so it first stops serving, and copies those into the cluster. It dials
+ * with no introduction, so that nothing else of its history is believed.
+ */
+final class FinalCopy implements HistoryCopier.Target, Connection.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(FinalCopy.class);
+
+  /** By then the replicas have closed their files. */
+  private static final long SETTLE_NANOS = 500 * Clock.MILLISECOND;
+
+  /** It hears no news, so a log may have moved. The next start goes on from where it has got. */
+  private static final long PATIENCE_NANOS = 30 * Clock.SECOND;
+
+  private final NodeContext node;
+  private final Map<Address, Connection> connections = new LinkedHashMap<>();
+  private final ArrayDeque<ReplicaFolders.Name> folders = new ArrayDeque<>();
+  Replicas replicas;
+  private ClusterMetadata directory;
+  private RuntimeException refusal;
+  private HistoryCopier copier;
+
+  /** Those whose replicas here had applied their last entries. */
+  private List<Integer> committedLogs;
+
+  private boolean leftSome;
+  private long heardAt;
+
+  FinalCopy(NodeContext node) {
+    this.node = node;
+  }
+
+  boolean hasBegun() {
+    return directory != null;
+  }
+
+  /** The node ends with the refusal, unless that cluster comes to have all its messages. */
+  void begin(ClusterMetadata cluster, RuntimeException why) {
+    if (hasBegun()) {
+      return;
+    }
+    directory = cluster;
+    refusal = why;
+    if (cluster.topics().stream().noneMatch(it -> hasTopic(it.id()))) {
+      throw why;
+    }
+    LOG.warn("the cluster has another history: this node copies its messages there, and stops");
+    node.marks().hit("node.final_copy");
+    node.loop().execute(this::closeReplicas);
+  }
+
+  private void closeReplicas() {
+    committedLogs = replicas.all().map(Replica::report).filter(it -> it.lastIndex() > 0 && it.appliedIndex() == it.lastIndex()).map(NodeReport.OfReplica::log).toList();
+    replicas.closeAll();
+    node.loop().schedule(SETTLE_NANOS, this::start);
+  }
+
+  private void start() {
+    replicas.folders().inUse().stream()
+        .filter(it -> ReplicaFolders.hasMessages(it.text()))
+        .forEach(folders::add);
+    leftSome = replicas.folders().allSetAside().stream().anyMatch(ReplicaFolders::hasMessages);
+    tick();
+  }
+
+  private void tick() {
+    if (copier == null || copier.state() != HistoryCopier.State.COPYING) {
+      leftSome |= copier != null && copier.state() == HistoryCopier.State.LEFT;
+      if (folders.isEmpty()) {
+        throw leftSome ? refusal : done();
+      }
+      heardAt = node.nanos();
+      copier = new HistoryCopier(node, folders.remove(), this);
+      copier.start();
+    } else if (node.nanos() - heardAt > PATIENCE_NANOS) {
+      copier.end(HistoryCopier.State.LEFT);
+    }
+    node.loop().schedule(SETTLE_NANOS / 10, this::tick);
+  }
+
+  private static WrongFolderException done() {
+    return new WrongFolderException(
+        "this node has another history than its cluster, which now has all its messages. Groups"
+            + " may get them late, or again. Start the node on an empty folder, unless another"
+            + " has taken its place");
+  }
+
+  @Override
+  public ClusterMetadata directory() {
+    return directory;
+  }
+
+  @Override
+  public boolean hasTopic(int id) {
+    var own = node.metadata().topic(id);
+    return own.isPresent()
+        && directory.topic(id).filter(it -> it.name().equals(own.get().name())).isPresent();
+  }
+
+  @Override
+  public boolean isMerged() {
+    return false;
+  }
+
+  @Override
+  public boolean mayOnlyBeAheadOf(ReplicaFolders.Name folder) {
+    return directory.hasPassed(node.metadata().point()) && !committedLogs.contains(folder.log());
+  }
+
+  @Override
+  public void send(PeerMessage.ToLeader question) {
+    byte[] frame = encode(question);
+    directory.log(question.log()).stream()
+        .flatMap(log -> log.replicas().stream())
+        .flatMap(it -> directory.node(it.node()).stream())
+        .forEach(it -> connections.computeIfAbsent(it.info().address(), this::dial).send(frame));
+  }
+
+  private Connection dial(Address address) {
+    Connection connection = node.peers().connect(address, this);
+    // The first frame of a peer lifts the limit on their size.
+    connection.send(encode(new PeerMessage.Ping(0, new byte[0])));
+    return connection;
+  }
+
+  /** A frame of this node's own format could raise the cluster's. */
+  private byte[] encode(PeerMessage message) {
+    return PeerMessage.CODEC.encode(message, Format.FIRST_ROLLING);
+  }
+
+  @Override
+  public void onFrame(Connection from, byte[] frame) {
+    PeerMessage message;
+    try {
+      message = PeerMessage.CODEC.decode(frame);
+    } catch (MalformedException welcomeOrGoodbye) {
+      return;
+    }
+    if (message instanceof PeerMessage.CopierAnswer answer && copier.onAnswer(answer)) {
+      heardAt = node.nanos();
+    }
+  }
+
+  @Override
+  public boolean expectsAnAnswer() {
+    return false;
+  }
+
+  @Override
+  public void onClosed(Connection closed) {
+    connections.values().remove(closed);
+  }
+}
