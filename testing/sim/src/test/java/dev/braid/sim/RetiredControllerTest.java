@@ -153,11 +153,8 @@ class RetiredControllerTest {
     assertThatOnlyTheOthersServe();
   }
 
-  /** Nobody dials their addresses, and a log needs no controller to take a send. */
+  /** Nobody dials their addresses. */
   @Test
-  @KnownBug(
-      value = "two-clusters-after-a-rollback",
-      failure = "Error: Expecting value to be false but was true")
   void norDoRetiredNodesThatNeverHeldTheController() {
     founders.getLast().start();
     IntStream.range(0, 6).forEach(_ -> cluster.addNode());

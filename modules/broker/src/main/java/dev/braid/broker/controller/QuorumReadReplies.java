@@ -1,5 +1,6 @@
 package dev.braid.broker.controller;
 
+import dev.braid.protocol.model.ReplicaId;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -56,7 +57,9 @@ final class QuorumReadReplies {
 
   private void reply(int to, PeerMessage.QuorumRead question) {
     ClusterMetadata metadata = controller.metadata();
-    if (question.version() < metadata.catalogVersion()) {
+    // A replica's generation is the version that placed it.
+    long needed = metadata.logs().stream().flatMap(log -> log.voters().stream()).mapToLong(ReplicaId::generation).reduce(metadata.catalogVersion(), Math::max);
+    if (question.version() < needed) {
       node.peers().send(to, PeerMessage.Update.from(metadata, question.version(), Ids.NO_NODE));
     }
     Members members = controller.replica().views().getLast();
@@ -64,6 +67,6 @@ final class QuorumReadReplies {
         .send(
             to,
             new PeerMessage.QuorumReply(
-                question.id(), metadata.catalogVersion(), members, node.metadata().fenceVersion()));
+                question.id(), needed, members, node.metadata().fenceVersion()));
   }
 }

@@ -55,6 +55,7 @@ public final class MetadataCache {
   final FormerVoterWatch formerVoters;
   final RetirementCheck retirement;
   final FinalCopy finalCopy;
+  final LinearizableReads reads;
   private Replicas replicas;
   private LogLoads loads = LogLoads.UNKNOWN;
   private int controller = Ids.NO_NODE;
@@ -77,6 +78,7 @@ public final class MetadataCache {
     this.fence = node.peers().fence();
     this.folder = new NodeFolder(node);
     this.gate = new CatalogGate(metadata);
+    this.reads = new LinearizableReads(node);
     this.finalCopy = new FinalCopy(node);
     this.offers = new Offers(node, this::isAnswered, finalCopy);
     this.search = new ControllerSearch(node);

@@ -82,6 +82,7 @@ final class OpenLog implements RaftOwner {
   /** Whether the state machine leads too. Until then, it only repairs its log. */
   private boolean serving;
 
+  private StateMachine.Leave leave = StateMachine.Leave.GIVEN;
   private int servingTerm;
   private boolean settling;
   private boolean unsettled;
@@ -168,6 +169,16 @@ final class OpenLog implements RaftOwner {
             .anyMatch(it -> raft.matchIndex(it) >= appliedIndex());
   }
 
+  private boolean hasLeave() {
+    leave = machine.leaveToServe();
+    return leave == StateMachine.Leave.GIVEN;
+  }
+
+  /** One that serves already has had a follower throughout. */
+  private boolean isLeaveOverdue() {
+    return leave == StateMachine.Leave.OVERDUE && !serving;
+  }
+
   private boolean sharesAMachineWithAVoter(ReplicaId replica) {
     for (ReplicaId voter : applier.members().voters()) {
       if (shareAMachine(replica, voter)) {
@@ -223,6 +234,7 @@ final class OpenLog implements RaftOwner {
     if (raft != null && raft.needsRestart()) {
       join();
     }
+    leave = hasJoined() ? machine.leaveToServe() : leave;
     lateTicks = tail.syncDelayNanos() < LATE_SYNC_NANOS ? 0 : Math.min(lateTicks + 1, SLOW_TICKS);
     scrubber.tick(applier.members().all(), space(), leadership != null);
     scrubber.checkOpenFiles(appliedIndex());
@@ -263,6 +275,9 @@ final class OpenLog implements RaftOwner {
   /** Once it has joined. */
   NodeReport.OfReplica report(boolean caughtUp, Optional<String> obstacle) {
     NodeReport.Role following = caughtUp ? NodeReport.Role.FOLLOWER : NodeReport.Role.CATCHING_UP;
+    if (leadership != null && isLeaveOverdue()) {
+      return report(NodeReport.Role.WAITING, "restarted, and waits to hear from the controller");
+    }
     return report(
         isServing() ? NodeReport.Role.LEADER : following, obstacle.orElseGet(scrubber::describe));
   }
@@ -371,7 +386,7 @@ final class OpenLog implements RaftOwner {
       leadership.reviewSpace(applier.members(), space());
       servingTerm = tail.term();
     }
-    if (leadership != null && !serving && mayServe()) {
+    if (leadership != null && !serving && mayServe() && hasLeave()) {
       serving = true;
       context.marks().hit("log.elected");
       LOG.info("log {}: leading in term {}", context.log(), servingTerm);
@@ -419,7 +434,10 @@ final class OpenLog implements RaftOwner {
   /** A leader without all its files can neither deliver nor trim what they hold. */
   private Standing ownStanding() {
     Standing node = owner.standing();
-    return scrubber.lacksFiles() ? new Standing(false, false, node.reach()) : node;
+    if (scrubber.lacksFiles()) {
+      return new Standing(false, false, node.reach());
+    }
+    return isLeaveOverdue() ? new Standing(false, node.hasRoom(), node.reach()) : node;
   }
 
   /**

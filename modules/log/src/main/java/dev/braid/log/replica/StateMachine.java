@@ -69,6 +69,22 @@ public interface StateMachine extends Archive.Guard {
     return _ -> true;
   }
 
+  /** Whether it may begin to lead. */
+  enum Leave {
+    GIVEN,
+    AWAITED,
+    /** The controller does not answer, so another replica had better lead. */
+    OVERDUE
+  }
+
+  /** Asked at each tick once the replica has joined, and before {@link #onLeading}. */
+  default Leave leaveToServe() {
+    return Leave.GIVEN;
+  }
+
+  /** An operator confirms that the disk is not an old copy. */
+  default void onVouched() {}
+
   /** This replica leads, and has applied all that earlier leaders committed. */
   void onLeading();
 

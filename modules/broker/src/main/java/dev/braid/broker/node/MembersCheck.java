@@ -1,0 +1,94 @@
+package dev.braid.broker.node;
+
+import dev.braid.log.ReplicaContext;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.log.Epochs;
+import dev.braid.log.replica.Replica;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.List;
+
+/**
+ * Keeps old disks from serving a log that has left them. That takes a restart of most of its
+ * voters. After one, a replica serves only once a quorum read of the controller still lists it.
+ */
+final class MembersCheck {
+  private final NodeContext node;
+  private final int log;
+  private final ReplicaId self;
+  private final Replica replica;
+  private final Epochs epochs;
+
+  /** Those of processes that are known to be on no retired disk. */
+  private List<Epochs.Latest> cleared = List.of();
+
+  private boolean passed;
+  private boolean vouched;
+  private boolean asking;
+  private boolean unanswered;
+
+  MembersCheck(NodeContext node, ReplicaContext context, Replica replica) {
+    this.node = node;
+    this.log = context.log();
+    this.self = context.self();
+    this.replica = replica;
+    this.epochs = context.epochs();
+  }
+
+  /** If so, another replica had better lead. */
+  boolean isOverdue() {
+    return !passed && unanswered;
+  }
+
+  void vouch() {
+    vouched = true;
+  }
+
+  /** Says whether the replica may serve. Call it at each tick. */
+  boolean review(LinearizableReads reads) {
+    List<ReplicaId> voters = replica.voters();
+    long restarted = voters.stream().filter(it -> Epochs.find(it, cleared) != epochs.of(it)).count();
+    passed = 2 * restarted <= voters.size() || vouched || needsNone(voters);
+    // A follower that keeps up has taken its epoch, so no second restart is yet to show.
+    if ((passed && replica.keepingUp().size() + 1 >= voters.size())
+        || (vouched && replica.leader() != Ids.NO_NODE)) {
+      cleared = epochs.all();
+      vouched = false;
+    } else if (!passed && !asking) {
+      List<Epochs.Latest> asked = epochs.all();
+      asking = true;
+      reads.await(() -> onRead(asked), this::onUnanswered);
+    }
+    unanswered &= !passed;
+    return passed;
+  }
+
+  /** The same old disks would answer for the controller. */
+  private boolean needsNone(List<ReplicaId> voters) {
+    return node.settings().log().trustDisk() || areOnTheController(node, voters);
+  }
+
+  static boolean areOnTheController(NodeContext node, List<ReplicaId> replicas) {
+    List<Integer> controlling =
+        node.metadata().log(Ids.CONTROLLER_LOG).stream()
+            .flatMap(it -> it.voters().stream())
+            .map(ReplicaId::node)
+            .toList();
+    return replicas.stream().allMatch(it -> controlling.contains(it.node()));
+  }
+
+  private void onRead(List<Epochs.Latest> asked) {
+    if (node.metadata().log(log).filter(it -> it.replicas().contains(self)).isPresent()) {
+      asking = false;
+      cleared = asked;
+      node.loop().execute(replica::reconsiderServing);
+    } else {
+      onUnanswered();
+    }
+  }
+
+  private void onUnanswered() {
+    asking = false;
+    unanswered = true;
+  }
+}
