@@ -14,6 +14,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A controller that has lost changes](lost-changes.md): no ID until the logs have reported, and a merge of two directories
 - [Seals, nodes and members that were lost with the controller](lost-lineage.md): logs commit them again, and rival lanes are merged
 - [Old disks of a controller that has moved](retired-controller.md): it keeps dialling their addresses, and they stop
+- [A refused node's messages](final-copy.md): it copies them into the cluster before it stops.
 - [A restore is declared](declared-restore.md): a new cluster ID, and where it is kept
 - [A review of the write path](review-writes.md): messages that looked alike, and tunnels that nobody counted
 - [A review of the logs](review-logs.md): stale witnesses and stalled repairs

@@ -10,12 +10,12 @@ In the simulator they had a leader 7 ms after their start, and acknowledged a ne
 | Rule | Class |
 | --- | --- |
 | Each node saves the last 12 addresses that a voter of the controller has left, in `node/former-voters`. Voters pass that list to their successors | `FormerVoterWatch` |
-| Once three of those are unused, the controller's leader dials each every 200 ms, and sends its metadata to a node of its cluster that answers | `FormerVoterWatch` |
+| Once three of those are unused, each voter of the controller dials each every 200 ms, and sends its metadata to a node of its cluster that answers | `FormerVoterWatch` |
 | If that shows every voter that the node knows to be retired or replaced, the node takes part in no log until it has caught up. If it has begun another history, it stops | `RetirementCheck`, `Fork.isControllerRetired` |
 | A restarted node confirms no map, and as a leader takes no command or append, for 500 ms, so the dial comes first | `RetirementCheck` |
 | No node offers its metadata to such a controller | `Offers` |
 
-Only a leader dials, so one folder that a restore missed stops nothing. A node that was merely down catches up as before. A declared restore has another ID, and refuses the dial.
+Only a voter that has heard a leader within 3 s dials, so one folder that a restore missed stops nothing. A node that was merely down catches up as before. A declared restore has another ID, and refuses the dial.
 
 ## Options
 
@@ -31,9 +31,9 @@ Only a leader dials, so one folder that a restore missed stops nothing. A node t
 ## What nothing can notice
 
 Suppose that the later cluster is down, or cannot reach the old disks at their old addresses, and no seed of theirs names it. Every byte that they read and receive is then what it would be after a power cut at the moment of the snapshots.
-After a power cut they must serve with no operator, so they serve here too. They stop once they are found, and an export reads what they have saved.
+After a power cut they must serve with no operator, so they serve here too. Once they are found, they [copy what they have saved](final-copy.md), and stop.
 
-The same holds if the dial is only late, as in an election. So [the bug](bugs/two-clusters-after-a-rollback.md#what-is-left) stays open.
+So [the bug](bugs/two-clusters-after-a-rollback.md#what-is-left) stays open.
 
 A worker may be given old messages again in the 200 ms before the dial. Voters that left under an earlier release are not remembered.
 

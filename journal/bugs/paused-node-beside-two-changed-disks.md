@@ -1,24 +1,28 @@
 # paused-node-beside-two-changed-disks
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-Loss. B8, N3, D10.
-- Trigger: node 3 is cut off, and node 1 paused. Beside 3, node 1 is replaced by an empty disk and node 2 by a snapshot, while the first 2 runs on. The first 1 wakes.
-- Effect: both sides acknowledge sends. Once the cut is mended, 1,000 of the 1,000 that the two original, intact disks saved are not in the topic. Health says healthy, and names no folder.
-- Runs: 2 of 2. Control: node 1 is stopped and started; its side acknowledges nothing.
-- Cause: only a restart asks the witnesses (journal/resuming.md:48-50). The originals are then fenced as lost, and nobody compares their logs.
-- Fix: a node that finds it has stood still takes the restart check again. A fenced disk with committed entries that the log lacks should be named in health, and copied as one that was set aside.
+Node 3 was cut off, and node 1 paused. Beside node 3, an empty disk replaced node 1, and a snapshot replaced node 2, which ran on. Node 1 woke, and both sides acknowledged sends.
+Once the cut was mended, 1,000 of the 1,000 that the originals had saved were not in the topic, and health said healthy.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+What is sent to an ID goes to the node that has it now. So the originals never heard that they had been replaced, and served on.
 
 ## Fix
 
-None has been tried yet.
+The controller sends its directory to the address of any peer whose ID has since run elsewhere. If most voters of one of that node's logs have too (`Fork.isOusted`), it stops serving, [copies its messages](../final-copy.md) into the cluster, and ends with status 2.
+
+Nothing [can keep both sides from serving](../resuming.md#why-it-is-not-in-the-product) during the cut. What no such copy brings back is listed in [refused-after-a-rollback](refused-after-a-rollback.md).
+
+## Cost
+
+Groups get those messages late, and out of order. A node of two that were replaced no longer waits to take over again.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/suspects/paused-node-beside-two-changed-disks).
+`OustedNodesTest`, and the script of this name in `testing/repro`.

@@ -11,20 +11,25 @@ Two of the controller's disks went back. A node with the only copy of later mess
 - It had been added since, and had no log's majority.
 - It had first started with its volume unmounted, and the old copies had admitted that empty disk.
 
-Those logs have lost two disks, so they go on without the messages. [An export](../../docs/export.md#when-there-are-two-histories) reads them.
-By reading, a directory that is too large for one entry is refused too. That has no script.
-
 ## Cause
 
-The controller takes a directory back only from a disk that it has admitted, or from a log's majority. Any other looks like a node that a restore missed.
+The controller takes a directory back only from a disk that it has admitted, or from a log's majority. Any other looks like a node that a restore missed, and to believe one [was a loss](node-newer-than-the-backup.md).
 
-## Why it is open
+## Fix
 
-To believe one such node would undo a restore that was meant, which [was a loss](node-newer-than-the-backup.md).
+In both cases the node now [copies its messages](../final-copy.md) into the cluster before it stops.
 
-A trial believed every node. The first case then passed, so an operator's command could mend it. The second still failed: that node has run in the controller's history, and its old replicas have the same IDs as its new ones, so none is set aside.
-By reading, a merge could also list a log that only the lone node has, which could never reopen. No command was built.
+The bug stays open, since only [an export](../../docs/export.md#when-there-are-two-histories) reads these. The node says so.
+
+- A topic that the cluster has forgotten. To create it is to believe that directory.
+- A lane that cannot be compared: retention has dropped the place where the histories part, or both have sealed its parent.
+- Anything, if every voter of the controller went back past a restart. That is taken for a restore.
+- By reading, a node whose offer is refused for good, as when its directory is too large for one entry.
+
+## Cost
+
+A restore from snapshots of running nodes that is not declared gets back the messages of a node that it missed.
 
 ## Test
 
-`UnrepairedRollbackTest`, two marked cases.
+`UnrepairedRollbackTest`, with a marked case for a forgotten topic.

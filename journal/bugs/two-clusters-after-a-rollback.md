@@ -19,25 +19,29 @@ The controller keeps dialling the addresses that its voters have left. An old co
 
 The controller once waited 10 s after any answer but its own cluster's. So old disks acknowledged a send if their nodes had first been started on empty mount points. It now stays connected to a node that has no cluster.
 
+Every voter of the controller now dials, so an election leaves no gap.
+
+Old disks that never held the controller are not dialled. So once most voters of a log have restarted, it serves only after a quorum read of the controller still lists its leader (`MembersCheck`). A replica that gets no answer declines the lead.
+
+A second cluster that is found [copies its messages](../final-copy.md) to the later one, and then stops.
+
 ## What is left
 
-The old disks wait 500 ms, and take silence for leave to serve. So they still acknowledge sends that the later cluster never has, whenever no dial comes in that time:
+Old disks of a whole controller wait 500 ms, and then serve if no dial has come: the later cluster is down, frozen or cut off from them. They [cannot tell this from a power cut](../retired-controller.md#what-nothing-can-notice).
+The later cluster lacks what they acknowledge until it finds them, and for good if it never does. So empty a retired node's folder.
 
-- The later cluster is down, frozen or cut off from them.
-- The controller's leader has just lost power, since an election takes 0.7 s.
-- They never held the controller, so nobody dials them. Three replicas of one log then serve a producer that has its old map, if every other node that they knew is gone too.
-- By reading: the old address drops packets or does not resolve until the node starts, or another cluster answered there in the last 10 s.
+A client that has seen the later history does not yet refuse the earlier one.
 
-Those that held the controller stop at the next dial, and [an export](../../docs/export.md) reads what they have saved.
-A longer wait would cover an election, at the cost of every restart. No wait covers the rest, since the old disks [cannot tell this from a power cut](../retired-controller.md#what-nothing-can-notice). So empty a retired node's folder.
+By reading, with no script:
 
-By reading, a node may also join two groups that are being merged, if it takes the lost directory just before its replica of the controller has rejoined. No script has shown that.
+- The quorum read brings a node's directory only up to the placing of the newest voter. Snapshots from the middle of a log's last move may still be listed there.
+- A node may join two groups that are being merged, if it takes the lost directory just before its replica of the controller has rejoined.
 
 ## Cost
 
-Once three voters have left, five dials a second to each of up to twelve addresses. For half a second after its restart, a node confirms no map, and as a leader takes no command or append.
+Once three voters have left, each voter makes five dials a second to each of up to twelve addresses. For half a second after its restart, a node confirms no map, and as a leader takes no command or append.
+While the controller is down, a log waits if two of its voters restart together, or all three in turn. A vouch or `trust-disk` ends that wait. A log that is wholly on the controller's nodes has none.
 
 ## Test
 
-`RetiredControllerTest`, with a marked test for each of the first three cases; on real processes, `LostNewsIT`.
-Its script was also run once with TLS and once without, with the later cluster frozen. Both times the old disks acknowledged a send, and stopped after the thaw. With no freeze they refused it.
+`RetiredControllerTest`, with a marked test for the case that is left; on real processes, `LostNewsIT`.

@@ -1,12 +1,12 @@
 package dev.braid.broker.controller;
 
-import dev.braid.protocol.model.ReplicaId;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.Members;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -58,7 +58,11 @@ final class QuorumReadReplies {
   private void reply(int to, PeerMessage.QuorumRead question) {
     ClusterMetadata metadata = controller.metadata();
     // A replica's generation is the version that placed it.
-    long needed = metadata.logs().stream().flatMap(log -> log.voters().stream()).mapToLong(ReplicaId::generation).reduce(metadata.catalogVersion(), Math::max);
+    long needed =
+        metadata.logs().stream()
+            .flatMap(log -> log.voters().stream())
+            .mapToLong(ReplicaId::generation)
+            .reduce(metadata.catalogVersion(), Math::max);
     if (question.version() < needed) {
       node.peers().send(to, PeerMessage.Update.from(metadata, question.version(), Ids.NO_NODE));
     }

@@ -1,19 +1,19 @@
 package dev.braid.broker.node;
 
-import dev.braid.protocol.model.NodeReport;
-import dev.braid.log.replica.Replica;
-import java.util.List;
 import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.log.replica.Replica;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,7 +70,13 @@ final class FinalCopy implements HistoryCopier.Target, Connection.Listener {
   }
 
   private void closeReplicas() {
-    committedLogs = replicas.all().map(Replica::report).filter(it -> it.lastIndex() > 0 && it.appliedIndex() == it.lastIndex()).map(NodeReport.OfReplica::log).toList();
+    committedLogs =
+        replicas
+            .all()
+            .map(Replica::report)
+            .filter(it -> it.lastIndex() > 0 && it.appliedIndex() == it.lastIndex())
+            .map(NodeReport.OfReplica::log)
+            .toList();
     replicas.closeAll();
     node.loop().schedule(SETTLE_NANOS, this::start);
   }

@@ -17,7 +17,6 @@ import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
-import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Files;
@@ -159,7 +158,8 @@ final class HistoryCopier {
   }
 
   private boolean provesFork(Rest rest) {
-    return rest.proven && (!target.mayOnlyBeAheadOf(name) || rest.from < stored.committed(rest.lane.id()).end());
+    return rest.proven
+        && (!target.mayOnlyBeAheadOf(name) || rest.from < stored.committed(rest.lane.id()).end());
   }
 
   /** The log has had the messages below {@code low}, and lacks those from {@code high} on. */

@@ -1,8 +1,8 @@
 package dev.braid.broker.node;
 
-import dev.braid.log.ReplicaContext;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.log.Epochs;
+import dev.braid.log.ReplicaContext;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
@@ -47,7 +47,8 @@ final class MembersCheck {
   /** Says whether the replica may serve. Call it at each tick. */
   boolean review(LinearizableReads reads) {
     List<ReplicaId> voters = replica.voters();
-    long restarted = voters.stream().filter(it -> Epochs.find(it, cleared) != epochs.of(it)).count();
+    long restarted =
+        voters.stream().filter(it -> Epochs.find(it, cleared) != epochs.of(it)).count();
     passed = 2 * restarted <= voters.size() || vouched || needsNone(voters);
     // A follower that keeps up has taken its epoch, so no second restart is yet to show.
     if ((passed && replica.keepingUp().size() + 1 >= voters.size())

@@ -1,12 +1,12 @@
 package dev.braid.broker.node;
 
-import dev.braid.protocol.model.ReplicaId;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.store.Recovery;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
