@@ -1,6 +1,6 @@
 # cut-link-lets-one-worker-dead-letter
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -19,8 +19,13 @@ No gateway takes part, so a fix of gateway-pause-dead-letters in the gateway wou
 
 ## Fix
 
-None yet. Believe a lone worker only once this leader has heard of no other for well over the time that a tunnel takes, or the others have said that they leave. Count that from the start of the node, and from the end of any stall of its own.
+A leader believes one worker only after 15 s in which it has kept hearing from that one, and from no other that takes work or holds a slice (`GroupMembers.isAlone`). So the count starts again after the node's own start, stall or cut.
+A worker that says that it leaves is not exempt, since a gateway that stops says so for a client that will come back.
+
+## Cost
+
+A lone worker dead-letters nothing in its first 15 s, or for 15 s after the last other has gone. No new format.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/edges/cut-link-lets-one-worker-dead-letter).
+`LoneWorkerTest`. See also [its script](../../testing/repro/edges/cut-link-lets-one-worker-dead-letter).

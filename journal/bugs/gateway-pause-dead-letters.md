@@ -1,6 +1,6 @@
 # gateway-pause-dead-letters
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,16 @@
 - **Effect:** 21 and 16 sound messages were dead-lettered (2 of 2), and 126 with `FAULT=cut` (1 of 1). Hundreds of rejections before the fault had dead-lettered none.
 - **Control:** another node is frozen.
 - **Cause:** the sound worker leaves the group with its gateway, until it joins through another. `Failures.java:300` then believes the other as a lone worker.
-- **Fix:** believe a lone worker only once it has been alone for longer than a client takes to join again.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+A leader believes one worker only after 15 s in which it has kept hearing from that one, and from no other that takes work or holds a slice (`GroupMembers.isAlone`). So the count starts again after the node's own start, stall or cut.
+A worker that says that it leaves is not exempt, since a gateway that stops says so for a client that will come back.
+
+## Cost
+
+A lone worker dead-letters nothing in its first 15 s, or for 15 s after the last other has gone. No new format.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/gateways/gateway-pause-dead-letters).
+`LoneWorkerTest`. See also [its script](../../testing/repro/gateways/gateway-pause-dead-letters).

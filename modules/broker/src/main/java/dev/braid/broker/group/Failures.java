@@ -299,7 +299,10 @@ final class Failures {
     boolean workerAtFault = sender.member().health() == HandlerHealth.FAILING;
     boolean used = hasUsedItsAttempts(message);
     long other = anotherFor(sender, used);
-    boolean believedAlone = other == 0 && !workerAtFault && sender.member().hasEverSucceeded();
+    boolean believedAlone =
+        groupLane.members().isAlone(sender.worker)
+            && !workerAtFault
+            && sender.member().hasEverSucceeded();
     if (used
         && (message.rejecters.size() > 1 || believedAlone)
         && deadLetters.obstacleTo(message.failure.subKey()).isEmpty()) {

@@ -23,6 +23,9 @@ public final class GroupMembers {
   private static final double SPARE_BELOW = 0.5;
   private static final int EXTRA_LANES_PER_WORKER = 4;
 
+  /** Well over the time that a worker takes to open a tunnel, or to join by another gateway. */
+  private static final long ALONE_NANOS = 15 * Clock.SECOND;
+
   private final Clock clock;
   private final Map<Long, Member> members = new TreeMap<>();
 
@@ -37,6 +40,11 @@ public final class GroupMembers {
   private boolean anySucceeds;
   private long refreshAt;
 
+  // The last worker that was heard at work, and the span of its statuses with no other's between.
+  private long lastWorker;
+  private long aloneFrom;
+  private long aloneTo;
+
   GroupMembers(Clock clock) {
     this.clock = clock;
   }
@@ -48,9 +56,21 @@ public final class GroupMembers {
     member = members.computeIfAbsent(status.worker(), id -> new Member());
     byId.put(status.worker(), member);
     member.hear(client, status, nodes, now);
+    if (status.taking() || status.slices() > 0) {
+      // A gap may be this node's own stall or cut, which hid the others too.
+      boolean goesOn = status.worker() == lastWorker && now - aloneTo < 2 * Limits.LEASE_NANOS;
+      aloneFrom = goesOn ? aloneFrom : now;
+      aloneTo = now;
+      lastWorker = status.worker();
+    }
     refreshAt = before == availableWeightOf(member, now) ? refreshAt : 0;
     refresh(); // Even where no log is led, so that a new leader knows what has lasted.
     return member;
+  }
+
+  /** Whether it has been the only one at work for so long that no other is just out of reach. */
+  boolean isAlone(long worker) {
+    return worker == lastWorker && aloneTo - aloneFrom >= ALONE_NANOS;
   }
 
   private static double availableWeightOf(Member member, long now) {
