@@ -58,6 +58,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A log's time](log-time.md): why nothing expires by a wall clock, or by a stale directory
 - [Starts by age](starts-by-age.md): why a seek may land early and never late, and whose clocks count
 - [The gateway](gateway.md): a gRPC stream is an ordinary client inside a node
+- [Vouching](vouching.md): how a gRPC worker keeps its calls when its gateway fails
 - [The Kafka port](kafka-port.md): exact versions, and a connection that begins with a retry
 - [The bridge into Kafka](bridge.md): one message of a sub-key at a time, and no fencing
 - [Client telemetry](telemetry.md): optional libraries, and no wrappers

@@ -1,6 +1,6 @@
 # hung-call-blocks-the-rejoin
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,15 @@
 - **Effect:** the worker never joins again, and `run` does not return: 0 of 100 messages. 2 of 2 each for threads and asyncio, and once in TypeScript, where `stop` hangs too.
 - **Control:** no restart.
 - **Cause:** `_member.py:140` and `worker.ts:126` wait for every call, with no timeout.
-- **Fix:** wait for a call only until its timeout, and join with that many fewer places.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+A worker waits for a call only until its timeout, and joins with that many fewer places. When such a call ends, it leaves and joins again to regain the place.
+
+## Cost
+
+`run` may return while a call that has timed out is still running. It takes the new client, and no new format.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/gateways/hung-call-blocks-the-rejoin).
+`clients/test` runs "a call that has timed out does not keep its worker from joining again", in both languages. See also [its script](../../testing/repro/gateways/hung-call-blocks-the-rejoin).

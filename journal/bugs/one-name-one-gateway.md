@@ -1,6 +1,6 @@
 # one-name-one-gateway
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -14,12 +14,14 @@
   The name was in a hosts file. A resolver that shuffles its answers would turn the stop into a delay.
 - **Controls:** with the three addresses, all 10 save within 2.2 s. The Java client passes with the one name.
 
-The cause and the proposed fix come from reading a5a6928b.
-
 ## Fix
 
-None has been tried yet.
+The clients look each name up in the background, and take its addresses in turn after the first try. TLS still checks the name.
+
+## Cost
+
+It takes the new client, and no new format.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/specs/one-name-one-gateway).
+`clients/test` runs "every address of a name is tried", in both languages. See also [its script](../../testing/repro/specs/one-name-one-gateway).

@@ -1,10 +1,12 @@
 """Finds a gateway, and runs one stream on it."""
 
-import itertools
+import contextlib
+import copy
 import logging
 import os
 import random
 import re
+import socket
 import threading
 import time
 from collections.abc import Iterator
@@ -20,8 +22,10 @@ log = logging.getLogger("braid")
 _TICK_SECONDS = 0.25
 _ADDRESS = re.compile(r"(\[[^\]]+\]|[\w.-]+):\d{1,5}")
 
+_Options = list[tuple[str, int | str]]
+
 # Each stream dials afresh, and does not wait out the backoff of an earlier failure.
-_OPTIONS = [("grpc.use_local_subchannel_pool", 1)]
+_OPTIONS: _Options = [("grpc.use_local_subchannel_pool", 1)]
 
 # gRPC reports a connection that breaks under a stream in any of the last three ways.
 _RETRIABLE = {"UNAVAILABLE", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN"}
@@ -58,26 +62,67 @@ class Stream(Protocol):
         """Abandons the call by raising a BraidError."""
 
 
+class _Address:
+    """A listed address, whose name may stand for several gateways."""
+
+    def __init__(self, listed: str) -> None:
+        self._listed = listed
+        self._host, _, self._port = listed.rpartition(":")
+        self._resolving = threading.Lock()
+        self.resolved: list[str] = []
+
+    def target(self, rounds: int) -> tuple[str, _Options]:
+        """It goes by the last look-up, so that a slow resolver holds up no other name."""
+        if self._resolving.acquire(blocking=False):
+            threading.Thread(target=self._resolve, name="braid-resolver", daemon=True).start()
+        known = self.resolved
+        turn = rounds % (len(known) + 1)
+        if len(known) < 2 or turn == 0:
+            return self._listed, _OPTIONS
+        return known[turn % len(known)], [*_OPTIONS, ("grpc.ssl_target_name_override", self._host)]
+
+    def _resolve(self) -> None:
+        with contextlib.suppress(OSError, UnicodeError):
+            hosts = (str(it[4][0]) for it in socket.getaddrinfo(self._host, None, type=socket.SOCK_STREAM))
+            found = [f"[{it}]:{self._port}" if ":" in it else f"{it}:{self._port}" for it in hosts]
+            self.resolved = [it for it in dict.fromkeys(self.resolved + found) if it in found]  # In a steady order.
+        self._resolving.release()
+
+
 class Gateways:
-    """Takes each of a cluster's gateways in turn, in an order of its own."""
+    """Takes each of a cluster's gateways in turn, in an order of its own.
+
+    The first round leaves a name to gRPC, which takes its first address. Later rounds take the name's others.
+    """
 
     def __init__(self, cluster: Cluster) -> None:
         self._folder = cluster.credentials
-        self._addresses = itertools.cycle(random.sample(cluster.addresses, len(cluster.addresses)))
-        self._denials_to_believe = min(_DENIALS_TO_BELIEVE, len(cluster.addresses))
+        self._addresses = [_Address(it) for it in random.sample(cluster.addresses, len(cluster.addresses))]
+        self._turn = 0
         self._denials = 0
         self.failures = 0
         """In a row. A stream that works sets it to 0."""
         self.trouble = "no gateway has answered"
 
+    def count(self) -> int:
+        return sum(max(1, len(it.resolved)) for it in self._addresses)
+
+    def ahead(self, turns: int) -> "Gateways":
+        """Another sequence, which skips so many of the gateways that this one would take next."""
+        other = copy.copy(self)
+        other._turn += turns
+        return other
+
     def run(self, method: str, stream: Stream) -> None:
         """Returns when the stream has ended. Raises a BraidError unless another gateway may do better."""
-        address = next(self._addresses)
+        rounds, index = divmod(self._turn, len(self._addresses))
+        self._turn += 1
+        address, options = self._addresses[index].target(rounds)
         try:
-            self._call(address, method, stream)
+            self._call(address, options, method, stream)
         except BraidError as e:
             self._denials = (self._denials if self.failures else 0) + (e.code in _DENIALS)
-            if e.code not in _RETRIABLE | _DENIALS or self._denials == self._denials_to_believe:
+            if e.code not in _RETRIABLE | _DENIALS or self._denials >= min(_DENIALS_TO_BELIEVE, self.count()):
                 raise
             self.failures += 1
             self.trouble = f"{address}: {e}"
@@ -88,11 +133,10 @@ class Gateways:
         """No wait after the first failure, since the next gateway is probably well."""
         time.sleep(random.uniform(0, min(1, 0.05 * max(0, self.failures - 1))))
 
-    def _call(self, address: str, method: str, stream: Stream) -> None:
-        token = self._read("token")
-        metadata = [("authorization", "Bearer " + _text(token))] if token else []
+    def _call(self, address: str, options: _Options, method: str, stream: Stream) -> None:
+        tls, metadata = self._credentials()
         errors: list[BaseException] = []
-        with self._channel(address) as channel:
+        with grpc.secure_channel(address, tls, options) if tls else grpc.insecure_channel(address, options) as channel:
             call = channel.stream_stream(f"/braid.v1.Braid/{method}")(stream.requests(), metadata=metadata)
 
             def read() -> None:
@@ -112,15 +156,23 @@ class Gateways:
         if errors:
             raise errors[0]
 
-    def _channel(self, address: str) -> grpc.Channel:
+    def _credentials(self) -> tuple[grpc.ChannelCredentials | None, list[tuple[str, str]]]:
+        """A renewal replaces the files one by one, so what is wrong with them now may be right at the next try."""
         if not self._folder:
-            return grpc.insecure_channel(address, _OPTIONS)
-        authority = (self._folder / "ca.crt").read_bytes()
-        tls = grpc.ssl_channel_credentials(authority, self._read("tls.key"), self._read("tls.crt"))
-        return grpc.secure_channel(address, tls, _OPTIONS)
+            return None, []
+        try:
+            authority = (self._folder / "ca.crt").read_bytes()
+            key, certificate, token = (_read(self._folder / it) for it in ("tls.key", "tls.crt", "token"))
+            if not (key and certificate) and (key is not None or certificate is not None or token == b""):
+                raise ValueError("a file is missing or empty")
+            metadata = [("authorization", "Bearer " + _text(token))] if token else []
+        except (OSError, ValueError) as e:
+            raise BraidError("UNAVAILABLE", f"cannot use the credentials in {self._folder}: {e}") from e
+        return grpc.ssl_channel_credentials(authority, key, certificate), metadata
 
-    def _read(self, name: str) -> bytes | None:
-        return (self._folder / name).read_bytes() if self._folder and (self._folder / name).exists() else None
+
+def _read(file: Path) -> bytes | None:
+    return file.read_bytes() if file.exists() else None
 
 
 def _text(saved: bytes) -> str:

@@ -1,5 +1,6 @@
 """What every worker is made of: it stays in its group, through one gateway after another, and hands out calls."""
 
+import contextlib
 import queue
 import threading
 import time
@@ -16,6 +17,11 @@ from ._types import BraidError, Delivery, Message, PoisonMessageError
 
 _SILENCE_SECONDS = 2
 _MOST_CAUSES = 32
+
+# A lease lasts for 2 s. These leave about half of that for reaching another gateway.
+_DOUBT_SECONDS = 0.6
+_SLOW_CALL_SECONDS = 0.1
+_VOUCHERS = 2
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -59,6 +65,10 @@ class Member:
             relaxed=options.relaxed,
         )
         self._gateways = Gateways(cluster)
+        self._options = options
+        self._changed = threading.Condition()
+        self._running: dict[Call, float] = {}
+        """When each began, oldest first. Those of earlier streams have timed out."""
         self._stream: _Stream | None = None
         self._stopping = self._aborted = False
 
@@ -91,10 +101,16 @@ class _Stream:
         self._parts: list[bytes] = []
         self.clock = ElapsedClock()
         self.outbox: queue.SimpleQueue[wire.ConsumeRequest | None] = queue.SimpleQueue()
-        self.outbox.put(wire.ConsumeRequest(join=member._join))
+        with member._changed:
+            self._hung = list(member._running)
+        first = wire.ConsumeRequest(join=member._join)
+        first.join.concurrency -= len(self._hung)
+        self.outbox.put(first)
         self.renewing: dict[int, wire.Batch] = {}
-        self.changed = threading.Condition()
-        self.running = 0
+        self._vouch_request = b""
+        self._vouchers: dict[int, threading.Thread] = {}
+        self._unleased = False
+        self._ticked_at = time.monotonic()
         self.closed = False
 
     def requests(self) -> Iterator[bytes]:
@@ -107,6 +123,13 @@ class _Stream:
         self._heard_at = time.monotonic()
         self._member._gateways.failures = 0
         match response.WhichOneof("response"):
+            case None if response.HasField("binding"):
+                join = self._member._join
+                join.binding.CopyFrom(response.binding)
+                vouch = wire.VouchRequest(group=join.group, binding=response.binding, secret=response.secret)
+                self._vouch_request = vouch.SerializeToString()
+            case None:
+                self._unleased = response.unleased
             case "batch":
                 self._submit(Call(self, response.batch))
             case "part":
@@ -123,9 +146,15 @@ class _Stream:
     def on_tick(self) -> None:
         if self._member._aborted:
             raise BraidError("CANCELLED", "the worker was cancelled")
-        if time.monotonic() - self._heard_at > _SILENCE_SECONDS:
+        now = time.monotonic()
+        gap, self._ticked_at = now - self._ticked_at, now
+        if gap > _SILENCE_SECONDS:
+            log.warning("a worker's batches may come again: its interpreter was blocked for %.1f s", gap)
+        if now - self._heard_at > _SILENCE_SECONDS:
             raise BraidError("UNAVAILABLE", "the gateway is silent")
-        if self._member._stopping:
+        self._vouch_if_needed()
+        has_more_places = any(it not in self._member._running for it in self._hung)
+        if self._member._stopping or has_more_places:
             self.leave()
         self.outbox.put(wire.ConsumeRequest())
 
@@ -133,11 +162,72 @@ class _Stream:
         self.outbox.put(wire.ConsumeRequest(leave=wire.ConsumeRequest.Leave()))
 
     def close(self) -> None:
-        """Waits for the running calls, or the next stream could bring the same sub-keys."""
+        """Waits until its calls end or time out, or the next stream could bring the same sub-keys; and for a place."""
+        member = self._member
         self.outbox.put(None)
-        with self.changed:
+        with member._changed:
             self.closed = True
-            self.changed.wait_for(lambda: not self.running or self._member._aborted)
+            while self._ages() or (len(member._running) >= member._options.concurrency and not member._stopping):
+                self._vouch_if_needed()
+                member._changed.wait(_SLOW_CALL_SECONDS)
+
+    def _ages(self) -> list[float]:
+        """Of the calls whose messages no other may have."""
+        member, now = self._member, time.monotonic()
+        with member._changed:
+            ages = [now - began for began in member._running.values()]
+        return [] if member._aborted else [it for it in ages if it < member._options.handler_timeout]
+
+    def _needs_voucher(self) -> bool:
+        in_doubt = self.closed or self._unleased or time.monotonic() - self._heard_at > _DOUBT_SECONDS
+        return in_doubt and max(self._ages(), default=0) > _SLOW_CALL_SECONDS
+
+    def _vouch_if_needed(self) -> None:
+        if self._vouch_request and self._needs_voucher():
+            gateways = self._member._gateways
+            for turns in range(min(_VOUCHERS, gateways.count())):
+                if turns not in self._vouchers or not self._vouchers[turns].is_alive():
+                    arguments = gateways.ahead(turns), self._vouch_request, self._needs_voucher
+                    thread = threading.Thread(target=_vouch, args=arguments, name="braid-vouch", daemon=True)
+                    self._vouchers[turns] = thread
+                    thread.start()
+
+
+def _vouch(gateways: Gateways, request: bytes, is_needed: Callable[[], bool]) -> None:
+    while is_needed():
+        # Whatever one gateway says, the next may do better: this one may be of an older release.
+        with contextlib.closing(_Vouch(request, is_needed)) as stream:
+            try:
+                gateways.run("Vouch", stream)
+            except BraidError:
+                gateways.failures += 1
+        gateways.back_off()
+
+
+class _Vouch:
+    """One call of Vouch."""
+
+    def __init__(self, request: bytes, is_needed: Callable[[], bool]) -> None:
+        self._request = request
+        self._is_needed = is_needed
+        self._heard_at = time.monotonic()
+        self._outbox: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+
+    def requests(self) -> Iterator[bytes]:
+        return iter(self._outbox.get, b"")
+
+    def on_response(self, data: bytes) -> None:
+        self._heard_at = time.monotonic()
+
+    def on_tick(self) -> None:
+        if not self._is_needed():
+            raise BraidError("ABORTED", "there is no call to vouch for")
+        if time.monotonic() - self._heard_at > _SILENCE_SECONDS:
+            raise BraidError("UNAVAILABLE", "the gateway is silent")
+        self._outbox.put(self._request)
+
+    def close(self) -> None:
+        self._outbox.put(b"")
 
 
 class Call:
@@ -151,12 +241,12 @@ class Call:
         """Call it just before the handler, and then `end`. None if the handler must not be called now."""
         stream, batch = self._stream, self._batch
         deliveries = [_delivery(it) for it in batch.deliveries]
-        with stream.changed:
+        with stream._member._changed:
             if stream.closed or stream.clock.now() * 1000 >= batch.begin_by_millis:
                 stream.renewing[batch.id] = batch
                 stream.outbox.put(wire.ConsumeRequest(renew=batch.id))
                 return None
-            stream.running += 1
+            stream._member._running[self] = time.monotonic()
         return deliveries
 
     def end(self, error: BaseException | None) -> None:
@@ -169,9 +259,10 @@ class Call:
             result.failed.error = text.encode(errors="backslashreplace").decode()
             result.failed.poison = _is_poison(error)
         self._stream.outbox.put(wire.ConsumeRequest(result=result))
-        with self._stream.changed:
-            self._stream.running -= 1
-            self._stream.changed.notify()
+        member = self._stream._member
+        with member._changed:
+            del member._running[self]
+            member._changed.notify()
 
 
 def _is_poison(error: BaseException | None) -> bool:

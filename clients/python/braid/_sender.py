@@ -2,7 +2,6 @@
 
 import asyncio
 import concurrent.futures
-import contextlib
 import os
 import secrets
 import threading
@@ -88,6 +87,7 @@ class Sender:
         """Why it takes no more sends."""
         self._has_failures = False
         self._ended = False
+        self._accepts_until = float("inf")
         self._stream = _Stream(self)
         threading.Thread(target=self._run, name="braid-producer", daemon=True).start()
 
@@ -95,6 +95,9 @@ class Sender:
         """Never waits, so that no later send can overtake it."""
         self._require_own_process()
         with self._lock:
+            if not self._refusal and time.monotonic() > self._accepts_until:
+                self._has_failures = True
+                self._refusal = SendError("ABORTED", "sends kept coming for a whole deadline after close")
             if self._refusal:
                 raise SendError(self._refusal.code, f"the producer has stopped: {self._refusal.details}", self._named)
             send = None
@@ -143,6 +146,20 @@ class Sender:
             self._answered.wait_for(lambda: next(iter(self._unanswered), last + 1) > last)
             if self._has_failures and self._refusal:
                 raise self._refusal
+
+    def begin_closing(self) -> None:
+        """A send's callback may still send, but an endless chain of them must not keep it open."""
+        self._accepts_until = min(self._accepts_until, time.monotonic() + self._options.deadline)
+
+    def close_if_idle(self) -> bool:
+        """In one step, so that no send is accepted and then dropped. Raises a SendError if any has ever failed."""
+        self._require_own_process()
+        with self._lock:
+            if self._unanswered:
+                return False
+            self.abort()
+            self.flush()
+            return True
 
     def abort(self) -> None:
         self._end(BraidError("ABORTED", "the producer was closed"))
@@ -216,17 +233,22 @@ def require_name(name: str) -> str:
 
 
 def _resolve(outcomes: Sequence[tuple[_Send, Receipt | SendError]]) -> None:
-    _this_thread.in_callback = True
-    try:
-        for send, outcome in outcomes:
-            with contextlib.suppress(asyncio.InvalidStateError, concurrent.futures.InvalidStateError):
-                if isinstance(outcome, Receipt):
-                    send.future.set_result(outcome)
-                else:
-                    send.future.set_exception(outcome)
-                    send.future.exception()  # Or asyncio would log it, though the caller may rely on `flush`.
-    finally:
-        _this_thread.in_callback = False
+    escaped: BaseException | None = None
+    was_in_callback, _this_thread.in_callback = getattr(_this_thread, "in_callback", False), True
+    for send, outcome in outcomes:
+        try:
+            if isinstance(outcome, Receipt):
+                send.future.set_result(outcome)
+            else:
+                send.future.set_exception(outcome)
+                send.future.exception()  # Or asyncio would log it, though the caller may rely on `flush`.
+        except (asyncio.InvalidStateError, concurrent.futures.InvalidStateError):
+            pass
+        except BaseException as e:  # Such as a callback's SystemExit. The other futures must still end.
+            escaped = escaped or e
+    _this_thread.in_callback = was_in_callback
+    if escaped:
+        raise escaped
 
 
 def _encode(number: int, message: Message) -> bytes:
@@ -291,6 +313,8 @@ class _Stream:
 
     def on_response(self, data: bytes) -> None:
         response, sender = wire.ProduceResponse.FromString(data), self._sender
+        if response.HasField("binding"):
+            sender._open.binding.CopyFrom(response.binding)
         if response.receipts or response.working or not self._stamp:
             self._progress_at = time.monotonic()
         with self._changed:
@@ -311,5 +335,6 @@ class _Stream:
         sender._check_deadline()
         oldest = sender._oldest()
         if oldest and now - max(self._progress_at, oldest.sent_at) > sender._silence:
-            sender._silence = min(2 * sender._silence, _MOST_SILENCE_SECONDS)
+            if self._stamp or sender._gateways.failures + 1 >= sender._gateways.count():  # The cluster may be slow.
+                sender._silence = min(2 * sender._silence, _MOST_SILENCE_SECONDS)
             raise BraidError("UNAVAILABLE", "the gateway gives no receipts")

@@ -31,9 +31,11 @@ class _AnyProducer:
         self._sender.flush()
 
     def close(self) -> None:
-        """Flushes, and then stops."""
+        """Waits for every send, even those made meanwhile, and then stops. Raises a SendError if any has failed."""
+        self._sender.begin_closing()
         try:
-            self.flush()
+            while not self._sender.close_if_idle():
+                self.flush()
         finally:
             self.abort()
 

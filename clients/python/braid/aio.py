@@ -65,9 +65,12 @@ class _AnyProducer:
         await _in_own_thread(self._sender.flush)
 
     async def close(self) -> None:
-        """Flushes, and then stops."""
+        """Waits for every send, even those made meanwhile, and then stops. Raises a SendError if any has failed."""
+        self._sender.begin_closing()
         try:
-            await self.flush()
+            await self.flush()  # Even if it is idle, since callbacks may be waiting for the loop.
+            while not self._sender.close_if_idle():
+                await self.flush()
         finally:
             self.abort()
 

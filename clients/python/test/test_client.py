@@ -7,6 +7,7 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 import threading
 import time
 import unittest
@@ -164,6 +165,67 @@ class ClientTest(unittest.TestCase):
                 Worker(CLUSTER, self.topic, f"threads-{number}", handler).run()
         self.assertEqual([it.id for it in read(self.topic, 1)], [sent.id])
 
+    def test_close_waits_for_the_sends_of_callbacks(self):
+        def chain(producer, sends, length):
+            sends.append(producer.send(PAYMENT))
+            if len(sends) < length:
+                sends[-1].add_done_callback(lambda _: chain(producer, sends, length))
+
+        async def main():
+            async with braid.aio.Producer(CLUSTER, self.topic) as producer:
+                chain(producer, sends, 10)
+
+        sends = []
+        with Producer(CLUSTER, self.topic) as producer:
+            chain(producer, sends, 5)
+        asyncio.run(main())
+        self.assertEqual([it.result().status for it in sends], [Status.STORED] * 10)
+
+    def test_a_client_keeps_to_its_topic_and_group_when_it_reconnects(self):
+        def delete_group(batch):
+            link.sockets[-1].shutdown(socket.SHUT_RDWR)
+            command("group", "delete", self.topic, "reader", "--force")
+
+        link = Link(1e9)
+        producer = Producer(CLUSTER, self.topic)
+        producer.send(PAYMENT).result()
+        with self.assertRaisesRegex(braid.BraidError, "NOT_FOUND"):
+            read(self.topic, 2, link.cluster, delete_group)
+        command("topic", "delete", self.topic, "--force")
+        command("topic", "create", self.topic)
+        self.assertRaisesRegex(SendError, "NOT_FOUND", lambda: producer.send(PAYMENT).result())
+
+    def test_a_call_that_outlives_its_stream_keeps_its_messages(self):
+        def outlive(batch):
+            other.start()
+            link.sockets[-1].shutdown(socket.SHUT_RDWR)
+            time.sleep(5)
+            events.append("the first ends")
+
+        link, events = Link(1e9), []
+        other = threading.Thread(target=read, args=[self.topic, 1, CLUSTER, lambda _: events.append("another begins")])
+        with Producer(CLUSTER, self.topic) as producer:
+            producer.send(PAYMENT)
+        read(self.topic, 1, link.cluster, outlive)
+        other.join()
+        self.assertEqual(events, ["the first ends", "another begins"])
+
+    def test_a_call_that_has_timed_out_does_not_keep_its_worker_from_joining_again(self):
+        async def handle(batch):
+            calls.append(batch)
+            if len(calls) == 1:
+                link.sockets[-1].shutdown(socket.SHUT_RDWR)
+                await asyncio.Event().wait()
+            worker.stop()
+
+        link, calls = Link(1e9), []
+        with Producer(CLUSTER, self.topic) as producer:
+            producer.send(PAYMENT)
+        options = WorkerOptions(concurrency=2, handler_timeout=1)
+        worker = braid.aio.Worker(link.cluster, self.topic, "group", handle, options)
+        asyncio.run(asyncio.wait_for(worker.run(), 60))
+        self.assertEqual(len(calls), 2)
+
     def test_poison_goes_to_the_dead_letters(self):
         def handle(batch):
             if any(it.message.sub_key == "bad" for it in batch):
@@ -209,6 +271,32 @@ class MistakesTest(unittest.TestCase):
         command("topic", "create", "python-denied")
         with mock.patch("random.sample", lambda it, _: it), Producer(both, "python-denied") as producer:
             self.assertEqual(producer.send(PAYMENT).result().status, Status.STORED)
+
+    def test_every_address_of_a_name_is_tried(self):
+        host, port = CLUSTER.addresses[0].split(":")
+        answers = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (it, 0)) for it in ("127.0.0.2", host)]
+        command("topic", "create", "python-name")
+        name = Cluster(f"127.0.0.2:{port}")  # To gRPC's own resolver, it has only that address.
+        with mock.patch("socket.getaddrinfo", return_value=answers), Producer(name, "python-name") as producer:
+            self.assertEqual(producer.send(PAYMENT).result().status, Status.STORED)
+
+    def test_a_callback_that_exits_strands_no_future(self):
+        producer = Producer(Cluster(os.environ["SECURE_GATEWAY"]), "payments")
+        first, second = producer.send(PAYMENT), producer.send(PAYMENT)
+        first.add_done_callback(sys.exit)
+        self.assertRaises(SystemExit, producer.abort)
+        self.assertIsInstance(second.exception(0), SendError)
+
+    def test_half_renewed_credentials_are_read_again(self):
+        for name in "ca.crt", "tls.key":
+            folder = Path(shutil.copytree("secure/credentials/admin", f"python-without-{name}"))
+            cluster = Cluster(os.environ["SECURE_GATEWAY"], folder)
+            (folder / name).rename(folder / "next")
+            with Producer(cluster, "payments") as producer:
+                sent = producer.send(PAYMENT)
+                time.sleep(0.5)
+                (folder / "next").rename(folder / name)
+            self.assertEqual(sent.result().status, Status.STORED)
 
     def test_a_certificate_or_a_token_names_the_principal(self):
         shop = Path(shutil.copytree("secure/credentials/shop", "python-shop"))

@@ -2,8 +2,9 @@ import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { Client, credentials, Metadata, type StatusObject, status } from "@grpc/grpc-js";
+import { type ChannelCredentials, Client, credentials, Metadata, type StatusObject, status } from "@grpc/grpc-js";
 import { loadSync, type MessageTypeDefinition, type ServiceDefinition } from "@grpc/proto-loader";
+import { Address } from "./address.js";
 import type { Cluster } from "./cluster.js";
 import type { Batch__Output } from "./generated/braid/v1/Batch.js";
 import { BraidError } from "./types.js";
@@ -49,22 +50,46 @@ export class Gateways {
   trouble = "no gateway has answered";
   readonly logger;
   readonly #folder?: string;
-  readonly #addresses: string[];
+  #addresses: Address[];
   #turn = 0;
   #denials = 0;
 
-  constructor({ addresses, options }: Cluster) {
-    const left = [...addresses];
+  constructor(readonly cluster: Cluster) {
+    const { addresses, options } = cluster;
+    const left = addresses.map((it) => new Address(it));
     this.#addresses = addresses.flatMap(() => left.splice(Math.floor(Math.random() * left.length), 1));
     this.#folder = options.credentials;
     this.logger = options.logger ?? console;
   }
 
+  get count(): number {
+    return this.#addresses.reduce((sum, it) => sum + Math.max(1, it.resolved.length), 0);
+  }
+
+  /** Another sequence, which skips so many of the gateways that this one would take next. */
+  ahead(turns: number): Gateways {
+    const other = new Gateways(this.cluster);
+    other.#addresses = this.#addresses;
+    other.#turn = this.#turn + turns;
+    return other;
+  }
+
   open<Request extends object, Response>(method: string, listener: Listener<Response>): Stream<Request> {
-    const address = this.#addresses[this.#turn++ % this.#addresses.length];
-    const client = new Client(address, this.#tls(), OPTIONS);
+    const rounds = Math.floor(this.#turn / this.#addresses.length);
+    const { address, options } = this.#addresses[this.#turn++ % this.#addresses.length].target(rounds);
+    let tls: ChannelCredentials;
+    let metadata: Metadata;
+    try {
+      tls = this.#tls();
+      metadata = this.#metadata();
+    } catch (error) {
+      // A renewal replaces the files one by one, so they may be right at the next try.
+      const reason = new BraidError("UNAVAILABLE", `cannot use the credentials in ${this.#folder}: ${error}`);
+      return { write() {}, abandon() {}, ended: sleep(0).then(() => this.#onEnded(address, reason)) };
+    }
+    const client = new Client(address, tls, { ...OPTIONS, ...options });
     const { path, requestSerialize, responseDeserialize } = SERVICE[method];
-    const call = client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize, this.#metadata());
+    const call = client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize, metadata);
     let open = true;
     // After the sockets are read, so that a blocked event loop is not taken for a silent gateway.
     const ticks = setInterval(() => setImmediate(() => open && listener.onTick()), TICK_MS);
@@ -92,7 +117,7 @@ export class Gateways {
     if (reason.code === "OK") return;
     if (!this.failures) this.#denials = 0;
     const isFinal = DENIALS.includes(reason.code)
-      ? ++this.#denials >= Math.min(DENIALS_TO_BELIEVE, this.#addresses.length)
+      ? ++this.#denials >= Math.min(DENIALS_TO_BELIEVE, this.count)
       : !RETRIABLE.includes(reason.code);
     if (isFinal) throw reason;
     this.trouble = `${address}: ${reason.message}`;
@@ -109,7 +134,9 @@ export class Gateways {
   #tls() {
     if (this.#folder === undefined) return credentials.createInsecure();
     const authority = readFileSync(join(this.#folder, "ca.crt"));
-    return credentials.createSsl(authority, this.#read("tls.key"), this.#read("tls.crt"));
+    const [key, certificate] = [this.#read("tls.key"), this.#read("tls.crt")];
+    if ([key, certificate ?? this.#read("token")].some((it) => it?.length === 0)) throw new Error("a file is empty");
+    return credentials.createSsl(authority, key, certificate);
   }
 
   /** A token is read as editors and shells save it: perhaps with a byte order mark, or in UTF-16. */

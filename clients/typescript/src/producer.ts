@@ -1,7 +1,9 @@
 import { randomUUID } from "node:crypto";
+import { setImmediate as nextTurn } from "node:timers/promises";
 import { elapsedMillis } from "./clock.js";
 import type { Cluster } from "./cluster.js";
 import { Gateways, type Stream } from "./gateways.js";
+import type { Binding } from "./generated/braid/v1/Binding.js";
 import type { Message__Output } from "./generated/braid/v1/Message.js";
 import type { ProduceRequest } from "./generated/braid/v1/ProduceRequest.js";
 import type { ProduceResponse__Output } from "./generated/braid/v1/ProduceResponse.js";
@@ -11,6 +13,7 @@ import { BraidError, type Message, NumberConflictError, type Receipt, SendError 
 const SILENCE_MS = 2_000;
 const MOST_SILENCE_MS = 16_000;
 const RESEND_MS = 300_000;
+const YIELD_MS = 5;
 const REQUEST_RECORDS = 1_000;
 const REQUEST_BYTES = 60_000;
 const SEND_OVERHEAD_BYTES = 512;
@@ -64,6 +67,10 @@ abstract class AnyProducer {
   #refusal?: SendError;
   #hasFailures = false;
   #ended = false;
+  #closed = false;
+  #acceptsUntil = Infinity;
+  #yieldedAt = performance.now();
+  #binding?: Binding | null;
 
   protected constructor(cluster: Cluster, topic: string, name: string | undefined, options: ProducerOptions) {
     this.#named = name !== undefined;
@@ -82,10 +89,14 @@ abstract class AnyProducer {
 
   /** Throws if the number or the message is invalid. */
   protected submit(numberAfter: (last: bigint) => bigint, message: Message): Promise<Receipt> {
+    if (performance.now() > this.#acceptsUntil) {
+      this.#refusal ??= new SendError("ABORTED", "sends kept coming for a whole deadline after close");
+    }
     if (this.#refusal) {
       this.#hasFailures = true;
       const details = `the producer has stopped: ${this.#refusal.details}`;
-      return handled(Promise.reject(new SendError(this.#refusal.code, details, this.#named)));
+      const refused = Promise.reject(new SendError(this.#refusal.code, details, this.#named));
+      return this.#closed ? refused : handled(refused); // Nothing else can report it once `close` has succeeded.
     }
     try {
       const wire = toWire(message);
@@ -108,6 +119,10 @@ abstract class AnyProducer {
 
   /** Waits while the buffer is full. Call it between sends whose promises are not awaited. */
   async drain(): Promise<void> {
+    if (performance.now() - this.#yieldedAt > YIELD_MS) {
+      await nextTurn(); // Nothing leaves the process until the event loop turns.
+      this.#yieldedAt = performance.now();
+    }
     if (this.#heldBytes > this.#bufferBytes) {
       for (const send of this.#unanswered.values()) {
         if (this.#heldBytes <= this.#bufferBytes * 0.75) break;
@@ -123,9 +138,21 @@ abstract class AnyProducer {
     if (this.#hasFailures) throw this.#refusal;
   }
 
-  /** Flushes, and then stops. Until then, a producer keeps its process alive. */
-  close(): Promise<void> {
-    return this.flush().finally(() => this.abort());
+  /**
+   * Waits for every send, even those made meanwhile, and then stops. Rejects with a SendError if any has failed. Until
+   * then, a producer keeps its process alive.
+   */
+  async close(): Promise<void> {
+    this.#acceptsUntil = Math.min(this.#acceptsUntil, performance.now() + this.#deadlineMillis);
+    try {
+      do {
+        await this.flush();
+        await nextTurn(); // Whatever awaited those sends may send more.
+      } while (this.#unanswered.size || this.#hasFailures);
+      this.#closed = true;
+    } finally {
+      this.abort();
+    }
   }
 
   [Symbol.asyncDispose](): Promise<void> {
@@ -138,7 +165,7 @@ abstract class AnyProducer {
     this.#attempt?.stream.abandon("OK", "");
   }
 
-  async #run(open: ProduceRequest): Promise<void> {
+  async #run({ open }: ProduceRequest): Promise<void> {
     while (!this.#ended) {
       const stream = this.#gateways.open<ProduceRequest, ProduceResponse__Output>("Produce", {
         onResponse: (response) => this.#onResponse(attempt, response),
@@ -147,7 +174,7 @@ abstract class AnyProducer {
       const unsent = new Set(this.#unanswered.values());
       const attempt: Attempt = { stream, unsent, writing: false, progressAt: performance.now() };
       this.#attempt = attempt;
-      stream.write(open);
+      stream.write({ open: { ...open, binding: this.#binding } });
       await stream.ended;
       if (this.#isOverdue()) {
         const details = `no receipt in ${this.#deadlineMillis} ms, after ${this.#gateways.trouble}`;
@@ -176,7 +203,8 @@ abstract class AnyProducer {
     });
   }
 
-  #onResponse(attempt: Attempt, { receipts, stamp, working, conflict }: ProduceResponse__Output): void {
+  #onResponse(attempt: Attempt, { receipts, stamp, working, conflict, binding }: ProduceResponse__Output): void {
+    this.#binding ??= binding;
     if (receipts.length || working || !attempt.stamp) attempt.progressAt = performance.now();
     attempt.stamp = stamp;
     this.#conflict ??= conflict;
@@ -191,12 +219,13 @@ abstract class AnyProducer {
     this.#write(attempt);
   }
 
-  #onTick({ stream, progressAt }: Attempt): void {
+  #onTick({ stream, progressAt, stamp }: Attempt): void {
     const oldest = this.#oldest();
     if (this.#isOverdue()) {
       stream.abandon("OK", "");
     } else if (oldest && performance.now() - Math.max(progressAt, oldest.sentAt) > this.#silenceMillis) {
-      this.#silenceMillis = Math.min(2 * this.#silenceMillis, MOST_SILENCE_MS);
+      const mayAllBeSlow = stamp || this.#gateways.failures + 1 >= this.#gateways.count;
+      if (mayAllBeSlow) this.#silenceMillis = Math.min(2 * this.#silenceMillis, MOST_SILENCE_MS);
       stream.abandon("UNAVAILABLE", "the gateway gives no receipts");
     }
   }

@@ -1,15 +1,32 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import { inspect, types } from "node:util";
 import { elapsedMillis } from "./clock.js";
 import type { Cluster } from "./cluster.js";
 import { Gateways, type Listener, parseBatch, type Stream } from "./gateways.js";
 import type { Batch__Output as Batch } from "./generated/braid/v1/Batch.js";
+import type { Binding } from "./generated/braid/v1/Binding.js";
 import type { ConsumeRequest } from "./generated/braid/v1/ConsumeRequest.js";
 import type { ConsumeResponse__Output as Response } from "./generated/braid/v1/ConsumeResponse.js";
+import type { VouchRequest } from "./generated/braid/v1/VouchRequest.js";
 import { fromWire } from "./messages.js";
 import { type Delivery, PoisonMessageError } from "./types.js";
 
 const SILENCE_MS = 2_000;
 const MOST_CAUSES = 32;
+
+// A lease lasts for 2 s. These leave about half of that for reaching another gateway.
+const DOUBT_MS = 600;
+const SLOW_CALL_MS = 100;
+const VOUCHERS = 2;
+
+/** What a worker keeps from one stream to the next. */
+interface Lasting {
+  readonly group: string;
+  readonly timeoutMillis: number;
+  /** When each running call began. Those of earlier streams have timed out. */
+  readonly calls: Map<Promise<unknown>, number>;
+  binding?: Binding;
+}
 
 /** Returning acknowledges the batch, and throwing has it retried. It must not block the event loop for 2 s. */
 export type Handler = (batch: Delivery[]) => unknown;
@@ -36,6 +53,8 @@ export class Worker {
   readonly #gateways: Gateways;
   readonly #join: ConsumeRequest["join"];
   readonly #handler: Handler;
+  readonly #concurrency: number;
+  readonly #lasting: Lasting;
   #membership?: Membership;
   #stopping = false;
   #failure?: TypeError;
@@ -64,6 +83,8 @@ export class Worker {
     this.#gateways = new Gateways(cluster);
     this.#join = { topic, group, workerName: name, startMillis, relaxed, ...limits };
     this.#handler = handler;
+    this.#concurrency = concurrency ?? 1;
+    this.#lasting = { group, timeoutMillis: handlerTimeoutMillis ?? 30_000, calls: new Map() };
   }
 
   /**
@@ -72,12 +93,13 @@ export class Worker {
    */
   async run({ signal }: { signal?: AbortSignal } = {}): Promise<void> {
     const stop = () => this.stop();
+    const places = () => this.#concurrency - this.#lasting.calls.size;
     signal?.addEventListener("abort", stop);
     try {
       while (!this.#stopping && !signal?.aborted) {
-        this.#membership = new Membership(this.#gateways, (batch) => this.#handle(batch));
-        this.#membership.write({ join: this.#join });
-        await this.#membership.ended();
+        this.#membership = new Membership(this.#gateways, this.#lasting, (batch) => this.#handle(batch));
+        this.#membership.write({ join: { ...this.#join, binding: this.#lasting.binding, concurrency: places() } });
+        await this.#membership.ended(() => this.#stopping || places() > 0);
         await this.#gateways.backOff();
       }
       if (this.#failure) throw this.#failure;
@@ -104,16 +126,21 @@ export class Worker {
 /** One call of Consume. */
 class Membership implements Listener<Response> {
   readonly #stream: Stream<ConsumeRequest>;
-  readonly #calls = new Set<Promise<unknown>>();
+  readonly #hung: Promise<unknown>[];
+  readonly #vouchers = new Set<number>();
   readonly #renewing = new Map<string, Batch>();
   readonly #parts: Buffer[] = [];
   #heardAt = performance.now();
   #wroteAt = performance.now();
+  #vouchRequest?: VouchRequest;
+  #unleased = false;
 
   constructor(
     readonly gateways: Gateways,
+    readonly lasting: Lasting,
     readonly handler: Handler,
   ) {
+    this.#hung = [...lasting.calls.keys()];
     this.#stream = gateways.open("Consume", this);
   }
 
@@ -129,15 +156,19 @@ class Membership implements Listener<Response> {
     this.#stream.write({ clockMillis: Math.floor(elapsedMillis()), ...request });
   }
 
-  /** Waits for the running calls too, or the next stream could bring the same sub-keys. */
-  ended(): Promise<void> {
-    return this.#stream.ended.finally(() => {
+  /** Also waits until its calls end or time out, or the next stream could bring the same sub-keys. */
+  ended(mayGoOn: () => boolean): Promise<void> {
+    return this.#stream.ended.finally(async () => {
       this.#wroteAt = Infinity;
-      return Promise.all(this.#calls);
+      this.#unleased = true;
+      while (this.#ages().length || !mayGoOn()) {
+        this.#vouchIfNeeded();
+        await sleep(SLOW_CALL_MS);
+      }
     });
   }
 
-  onResponse({ batch, part, renewal }: Response): void {
+  onResponse({ batch, part, renewal, binding, secret, unleased }: Response): void {
     this.#heardAt = performance.now();
     this.gateways.failures = 0;
     if (batch) {
@@ -150,12 +181,42 @@ class Membership implements Listener<Response> {
       const late = this.#renewing.get(batchId);
       this.#renewing.delete(batchId);
       if (late && beginByMillis) this.#begin({ ...late, beginByMillis });
+    } else if (binding) {
+      this.lasting.binding = binding;
+      this.#vouchRequest = { group: this.lasting.group, binding, secret };
+    } else {
+      this.#unleased = unleased;
     }
   }
 
   onTick(): void {
     if (performance.now() - this.#heardAt > SILENCE_MS) this.#stream.abandon("UNAVAILABLE", "the gateway is silent");
     else this.write({});
+    const hasMorePlaces = this.#hung.some((it) => !this.lasting.calls.has(it));
+    if (hasMorePlaces) this.write({ leave: {} });
+    this.#vouchIfNeeded();
+  }
+
+  /** Of the calls whose messages no other may have. */
+  #ages(): number[] {
+    const { calls, timeoutMillis } = this.lasting;
+    return [...calls.values()].map((began) => performance.now() - began).filter((age) => age < timeoutMillis);
+  }
+
+  #needsVoucher(): boolean {
+    const inDoubt = this.#unleased || performance.now() - this.#heardAt > DOUBT_MS;
+    return inDoubt && this.#ages().some((age) => age > SLOW_CALL_MS);
+  }
+
+  #vouchIfNeeded(): void {
+    if (!this.#vouchRequest || !this.#needsVoucher()) return;
+    for (let turns = 0; turns < Math.min(VOUCHERS, this.gateways.count); turns++) {
+      if (this.#vouchers.has(turns)) continue;
+      this.#vouchers.add(turns);
+      vouch(this.gateways.ahead(turns), this.#vouchRequest, () => this.#needsVoucher()).then(() =>
+        this.#vouchers.delete(turns),
+      );
+    }
   }
 
   #begin(batch: Batch): void {
@@ -165,11 +226,12 @@ class Membership implements Listener<Response> {
       this.write({ renew: batch.id });
       return;
     }
+    const began = performance.now();
     const call = this.#call(deliveries).then((outcome) => {
       this.write({ result: { batchId: batch.id, ...outcome } });
-      this.#calls.delete(call);
+      this.lasting.calls.delete(call);
     });
-    this.#calls.add(call);
+    this.lasting.calls.set(call, began);
   }
 
   async #call(deliveries: Delivery[]): Promise<ConsumeRequest["result"]> {
@@ -181,6 +243,27 @@ class Membership implements Listener<Response> {
       const text = error instanceof Error ? `${error.name}: ${error.message}` : inspect(error);
       return { failed: { error: text.slice(0, 300).replace(/\p{Surrogate}/gu, "?"), poison: isPoison(error) } };
     }
+  }
+}
+
+/** Calls Vouch, on one gateway after another. */
+async function vouch(gateways: Gateways, request: VouchRequest, isNeeded: () => boolean): Promise<void> {
+  while (isNeeded()) {
+    let heardAt = performance.now();
+    const stream: Stream<VouchRequest> = gateways.open("Vouch", {
+      onResponse() {
+        heardAt = performance.now();
+      },
+      onTick() {
+        if (!isNeeded()) stream.abandon("OK", "");
+        else if (performance.now() - heardAt > SILENCE_MS) stream.abandon("UNAVAILABLE", "the gateway is silent");
+        else stream.write(request);
+      },
+    });
+    stream.write(request);
+    // Whatever one gateway says, the next may do better: this one may be of an older release.
+    await stream.ended.catch(() => gateways.failures++);
+    await gateways.backOff();
   }
 }
 

@@ -1,8 +1,11 @@
 // The installed package against real nodes, which clients/test starts.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import dns from "node:dns/promises";
 import { once } from "node:events";
+import { cpSync } from "node:fs";
 import { createServer as createHttp2Server, type ServerHttp2Stream } from "node:http2";
+import { syncBuiltinESMExports } from "node:module";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { pipeline } from "node:stream/promises";
 import { test } from "node:test";
@@ -126,6 +129,100 @@ test("a handler that never ran acknowledges nothing", async () => {
     await assert.rejects(running, /TypeError.*without running/);
   }
   assert.equal((await read(topic, 1))[0].id, id);
+});
+
+test("close waits for the sends that follow from earlier ones", async () => {
+  const producer = new Producer(CLUSTER, newTopic("chained"));
+  const chain = async () => {
+    for (let i = 0; i < 4; i++) await producer.send(PAYMENT);
+    return producer.send(PAYMENT);
+  };
+  const [last] = await Promise.all([chain(), producer.close()]);
+  assert.equal(last.status, "stored");
+});
+
+test("a loop that only awaits drain lets its sends leave", async () => {
+  await using producer = new Producer(CLUSTER, newTopic("drained"));
+  let saved = false;
+  for (let rows = 0; rows < 10_000 && !saved; rows++) {
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2);
+    producer.send(PAYMENT).then(() => {
+      saved = true;
+    });
+    await producer.drain();
+  }
+  assert.ok(saved);
+});
+
+test("a client keeps to its topic and group when it reconnects", async () => {
+  const topic = newTopic("bound");
+  const { cluster, sockets } = await newLink(1e9);
+  const producer = new Producer(CLUSTER, topic);
+  await producer.send(PAYMENT);
+  const worker = new Worker(cluster, topic, "reader", () => {
+    sockets.at(-1)?.destroy();
+    execFileSync(BRAID, ["group", "delete", topic, "reader", "--force"]);
+  });
+  await assert.rejects(worker.run({ signal: AbortSignal.timeout(60_000) }), { code: "NOT_FOUND" });
+  execFileSync(BRAID, ["topic", "delete", topic, "--force"]);
+  newTopic(topic);
+  await assert.rejects(producer.send(PAYMENT), { code: "NOT_FOUND" });
+});
+
+test("a call that outlives its stream keeps its messages", async () => {
+  const topic = newTopic("outlived");
+  const { cluster, sockets } = await newLink(1e9);
+  await using producer = new Producer(CLUSTER, topic);
+  await producer.send(PAYMENT);
+  const events: string[] = [];
+  let other: Promise<unknown> | undefined;
+  const worker: Worker = new Worker(cluster, topic, "reader", async () => {
+    other = read(topic, 1).then(() => events.push("another has it"));
+    sockets.at(-1)?.destroy();
+    await sleep(5000);
+    events.push("the first ends");
+    worker.stop();
+  });
+  await worker.run();
+  await other;
+  assert.deepEqual(events, ["the first ends", "another has it"]);
+});
+
+test("a call that has timed out does not keep its worker from joining again", async () => {
+  const topic = newTopic("hung");
+  const { cluster, sockets } = await newLink(1e9);
+  await using producer = new Producer(CLUSTER, topic);
+  await producer.send(PAYMENT);
+  let calls = 0;
+  const handle = () => (++calls === 1 ? new Promise(() => sockets.at(-1)?.destroy()) : worker.stop());
+  const worker: Worker = new Worker(cluster, topic, "reader", handle, { concurrency: 2, handlerTimeoutMillis: 1000 });
+  await worker.run({ signal: AbortSignal.timeout(60_000) });
+  assert.equal(calls, 2);
+});
+
+test("every address of a name is tried", async (context) => {
+  const [host, port] = GATEWAY.split(":");
+  const answers = ["127.0.0.2", host].map((address) => ({ address, family: 4 }));
+  const lookup = context.mock.method(dns, "lookup", async () => answers);
+  syncBuiltinESMExports();
+  // To gRPC's own resolver, it has only the first address.
+  await using producer = new Producer(new Cluster(`127.0.0.2:${port}`), newTopic("name"));
+  lookup.mock.restore();
+  syncBuiltinESMExports();
+  assert.equal((await producer.send(PAYMENT)).status, "stored");
+});
+
+test("half-renewed credentials are read again", async () => {
+  cpSync("secure/credentials/admin", "renewed", { recursive: true });
+  cpSync("secure/credentials/node-1/tls.key", "renewed/tls.key");
+  await using producer = new Producer(
+    new Cluster(SECURE_GATEWAY, { ...CLUSTER.options, credentials: "renewed" }),
+    "payments",
+  );
+  const sent = producer.send(PAYMENT);
+  await sleep(200);
+  cpSync("secure/credentials/admin/tls.key", "renewed/tls.key");
+  assert.equal((await sent).status, "stored");
 });
 
 test("poison goes to the dead letters", async () => {

@@ -53,7 +53,11 @@ public final class Caller {
   public Identity newIdentity() {
     byte[] bytes = new byte[SECRET_BYTES];
     SECRETS.nextBytes(bytes);
-    String secret = HexFormat.of().formatHex(bytes);
+    return identityOf(HexFormat.of().formatHex(bytes));
+  }
+
+  /** That of a worker which some gateway has started. */
+  public Identity identityOf(String secret) {
     return new Identity(Identities.idOf(secret), bootstrap.withProof(new Request.Prove(secret)));
   }
 

@@ -51,6 +51,11 @@ public final class GatewayProducer {
     this.core = new NamedProducerCore(router, Identities.ownerOf(caller.principal()), memoryMillis);
   }
 
+  /** 0 until it has started. */
+  public int topicId() {
+    return router.topicId();
+  }
+
   /** What its sends must be made with. */
   public long id() {
     return id;

@@ -12,6 +12,7 @@ import dev.braid.gateway.grpc.v1.Message;
 import dev.braid.gateway.grpc.v1.ProduceRequest;
 import dev.braid.gateway.grpc.v1.ProduceResponse;
 import dev.braid.gateway.grpc.v1.Receipt;
+import dev.braid.gateway.grpc.v1.VouchRequest;
 import dev.braid.net.Tls;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -33,7 +34,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** Raw gRPC streams to the first node of a cluster, for the topic {@code pay}. */
+/** Raw gRPC streams to a node of a cluster, for the topic {@code pay}. */
 final class GrpcClients implements AfterEachCallback {
   private final TestCluster cluster;
   private final List<ManagedChannel> channels = new ArrayList<>();
@@ -51,6 +52,10 @@ final class GrpcClients implements AfterEachCallback {
 
   /** In plain text, if the folder is null. */
   Client connect(Path credentials) {
+    return connect(1, credentials);
+  }
+
+  Client connect(int node, Path credentials) {
     try {
       var tls = TlsChannelCredentials.newBuilder();
       if (credentials != null) {
@@ -61,7 +66,7 @@ final class GrpcClients implements AfterEachCallback {
         }
       }
       var chosen = credentials == null ? InsecureChannelCredentials.create() : tls.build();
-      String gateway = cluster.processes.addressesOf("grpc").getFirst().toString();
+      String gateway = cluster.processes.addressesOf("grpc").get(node - 1).toString();
       channels.add(Grpc.newChannelBuilder(gateway, chosen).directExecutor().build());
       return new Client(channels.getLast(), "");
     } catch (IOException e) {
@@ -130,7 +135,18 @@ final class GrpcClients implements AfterEachCallback {
 
     /** The worker sends heartbeats until they are cancelled. */
     Consuming join(String group) {
-      var join = ConsumeRequest.Join.newBuilder().setTopic("pay").setGroup(group);
+      return join(ConsumeRequest.Join.newBuilder().setTopic("pay").setGroup(group));
+    }
+
+    /** It goes on until it is cancelled. */
+    Future<?> vouch(VouchRequest request) {
+      var call = new GrpcCall<>(channel, BraidGrpc.getVouchMethod(), token);
+      call.send(request).next();
+      return heartbeats.scheduleAtFixedRate(
+          () -> call.send(request), 0, 250, TimeUnit.MILLISECONDS);
+    }
+
+    Consuming join(ConsumeRequest.Join.Builder join) {
       var call = new GrpcCall<>(channel, BraidGrpc.getConsumeMethod(), token);
       call.send(Consuming.request().setJoin(join).build());
       Runnable beat = () -> call.send(Consuming.request().build());

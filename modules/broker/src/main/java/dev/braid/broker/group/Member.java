@@ -41,6 +41,7 @@ public final class Member {
   /** Oldest first: a sample of those that a lease could still answer, when commits are slow. */
   private final ArrayDeque<Heard> older = new ArrayDeque<>();
 
+  private long vouchedAt = Long.MIN_VALUE;
   private long unsaturatedAt;
   private boolean hasEverSucceeded;
 
@@ -52,8 +53,9 @@ public final class Member {
   private long promisedAt;
 
   void hear(Client from, Request.Status status, int nodes, long now) {
+    vouchedAt = status.stampNanos() == Request.Status.VOUCHED ? now : vouchedAt;
     if (latest != null && status.stampNanos() < latest.status.stampNanos()) {
-      return; // From a connection that it has since replaced.
+      return; // From a voucher, or a connection that it has since replaced.
     }
     guide = from == client ? guide : new SampleGuide(from);
     client = from;
@@ -105,7 +107,7 @@ public final class Member {
   }
 
   long heardAt() {
-    return latest.at;
+    return Math.max(latest.at, vouchedAt);
   }
 
   /** The last status heard no later than a time; or null. */
@@ -123,7 +125,9 @@ public final class Member {
   }
 
   boolean isConnected(long now) {
-    return client.isOpen() && now - latest.at < SILENT_NANOS;
+    return client.isOpen()
+        && status().stampNanos() != Request.Status.VOUCHED
+        && now - latest.at < SILENT_NANOS;
   }
 
   /** Capped, so that no report can make a sum of work overflow. */

@@ -6,6 +6,7 @@ import static dev.braid.gateway.grpc.ServerStream.require;
 import dev.braid.client.WorkerOptions;
 import dev.braid.client.core.worker.HandlerLimits;
 import dev.braid.client.core.worker.WorkerCore;
+import dev.braid.gateway.grpc.v1.Binding;
 import dev.braid.gateway.grpc.v1.ConsumeRequest;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.port.Clock;
@@ -27,6 +28,10 @@ final class Joins {
         name(join.getGroup(), "group", 1),
         new GroupSettings(join.getStartMillis(), !join.getRelaxed()),
         limitsOf(join));
+  }
+
+  static WorkerCore.Joined joinedBy(Binding binding) {
+    return new WorkerCore.Joined(binding.getTopic(), binding.getGroup());
   }
 
   private static HandlerLimits limitsOf(ConsumeRequest.Join join) {

@@ -7,6 +7,7 @@ import dev.braid.protocol.model.NodeInfo;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -19,6 +20,7 @@ final class IdleGateway implements AfterEachCallback {
           new Gateway.Settings(
               NODE,
               List.of(NODE.address()),
+              CompletableFuture::new,
               1,
               1_000,
               () -> 64 << 20,

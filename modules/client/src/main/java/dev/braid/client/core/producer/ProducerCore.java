@@ -58,6 +58,7 @@ public final class ProducerCore implements Link.Listener {
   // Written only by the loop, and read from any thread.
   private volatile long mapFetches;
   private volatile long redirects;
+  private int topicId;
 
   public ProducerCore(Host host, Contact contact, String topic, ProducerBudget budget) {
     this.trips = budget.trips;
@@ -105,12 +106,18 @@ public final class ProducerCore implements Link.Listener {
     }
   }
 
+  /** 0 until it has started. */
+  public int topicId() {
+    return topicId;
+  }
+
   /** False if the map has a gap. */
   boolean adopt(Result.TopicMap fetched) {
     links.bindTo(topic, fetched, this::onLocated);
     map = LaneMap.of(fetched.routes().lanes()).orElse(null);
     if (map != null && stoppedBecause == null) {
-      transmitter.bindTo(fetched.topic());
+      topicId = fetched.topic();
+      transmitter.bindTo(topicId);
       learn(fetched.routes());
       router.start();
       firstMap.drain().forEach(this::send);

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * A worker's side of its group. It tells the nodes of its {@link WorkerRoutes} that it is alive and
@@ -54,6 +55,9 @@ public final class WorkerCore implements Link.Listener {
       String group,
       GroupSettings settings,
       HandlerLimits limits) {}
+
+  /** The IDs behind the names of its topic and group. */
+  public record Joined(int topic, int groupFirstId) {}
 
   /** What a worker asks of whoever runs its handler. */
   public interface Owner {
@@ -117,48 +121,38 @@ public final class WorkerCore implements Link.Listener {
 
   /** Finds the topic, creates the group if need be, and joins it. */
   public void start(long timeoutNanos, Runnable joined) {
-    findGroup(timeoutNanos, joined, false);
+    start(timeoutNanos, Optional.empty(), joined);
   }
 
-  private void findGroup(long timeoutNanos, Runnable joined, boolean ensured) {
-    Call.start(
-        host,
-        contact,
-        new Operation.FetchMap(spec.topic(), spec.id()),
-        timeoutNanos,
-        result -> {
-          if (result instanceof Result.TopicMap map) {
-            Optional<Result.Joinable> group =
-                map.groups().stream()
-                    .filter(it -> it.name().equals(spec.group()) && (ensured || it.confirmed()))
-                    .findAny();
-            if (group.isPresent()) {
-              join(map, group.get(), joined);
-            } else if (ensured) {
-              joined.run(); // It did find its group, which has been deleted since.
-              stop(Optional.of(deleted()));
-            } else {
-              createGroup(timeoutNanos, joined);
-            }
+  /** The same; but in place of an earlier worker, it creates nothing and joins no namesake. */
+  public void start(long timeoutNanos, Optional<Joined> earlier, Runnable joined) {
+    BiConsumer<Result.TopicMap, Optional<Result.Joinable>> found =
+        (map, group) -> {
+          Optional<Joined> ids = group.map(it -> new Joined(map.topic(), it.firstId()));
+          if (group.isPresent() && (earlier.isEmpty() || earlier.equals(ids))) {
+            join(map, group.get(), joined);
           } else {
-            stop(Optional.of(Result.problemOf(result)));
+            joined.run(); // It did find its group, which has been deleted since.
+            stop(Optional.of(deleted()));
           }
-        });
+        };
+    new GroupFinder(host, contact, spec, timeoutNanos, found, it -> stop(Optional.of(it)))
+        .find(earlier.isEmpty());
   }
 
-  private void createGroup(long timeoutNanos, Runnable joined) {
-    Call.start(
-        host,
-        contact,
-        new Operation.EnsureGroup(spec.topic(), spec.group(), spec.settings()),
-        timeoutNanos,
-        result -> {
-          if (result instanceof Result.Done) {
-            findGroup(timeoutNanos, joined, true);
-          } else {
-            stop(Optional.of(Result.problemOf(result)));
-          }
-        });
+  public Optional<Joined> joined() {
+    return topicId == 0 ? Optional.empty() : Optional.of(new Joined(topicId, groupFirstId));
+  }
+
+  /** Whether a lease is overdue, so that its leader may not be hearing from this worker. */
+  public boolean isUnleased() {
+    return !inbox.logsUnleasedFor(LOCATE_NANOS).isEmpty();
+  }
+
+  /** Whether most of its nodes leave it unanswered, and no log still leases to it. */
+  public boolean isCutOff() {
+    return 2 * routes.nodes().stream().filter(links::isUnusable).count() > routes.nodes().size()
+        && inbox.logsUnleasedFor(LOCATE_NANOS).equals(inbox.logs());
   }
 
   private Problem deleted() {
