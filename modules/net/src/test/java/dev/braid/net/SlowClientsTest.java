@@ -48,11 +48,16 @@ class SlowClientsTest implements Connection.Listener {
       out.writeInt(STEPS * STEP.length);
     }
 
+    List<Socket> first = sockets.subList(0, 10);
     for (int step = 0; step < STEPS; step++) {
-      sockets.forEach(SlowClientsTest::sendStep);
-      Thread.sleep(20);
+      first.forEach(SlowClientsTest::sendStep);
+      // The rest go faster, so the first have been still for longest when the room runs out.
+      for (int pass = 0; pass < 3 && step < STEPS / 4; pass++) {
+        Thread.sleep(10);
+        sockets.stream().skip(first.size()).forEach(SlowClientsTest::sendStep);
+      }
     }
-    for (Socket socket : sockets.subList(0, 10)) {
+    for (Socket socket : first) {
       assertThatItIsAnswered(socket);
     }
   }

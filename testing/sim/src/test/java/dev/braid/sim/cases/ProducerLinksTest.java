@@ -1,5 +1,6 @@
 package dev.braid.sim.cases;
 
+import dev.braid.protocol.wire.Operation;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +25,8 @@ class ProducerLinksTest {
       shop.run(1);
       if (second < 3) {
         shop.cluster.addNode();
+      } else if (second == 20) {
+        shop.cluster.admin().call(new Operation.DrainNode(1, true));
       }
       assertThat(producer.core().connections()).isLessThanOrEqualTo(3);
     }
@@ -35,7 +38,8 @@ class ProducerLinksTest {
     Shop shop = Shop.byHand(3, 6);
     SimProducer producer = start(shop, ProducerOptions.DEFAULT.withDirectConnections(1));
     var network = shop.cluster.world().network();
-    network.impair(producer.machine(), 600 * MILLISECOND, 0);
+    // A real welcome takes two round trips, and a simulated one only one.
+    network.impair(producer.machine(), 2 * 600 * MILLISECOND, 0);
     assertThat(sendFor(10, shop, producer).isSaved()).isTrue();
 
     network.isolate(producer.machine());
