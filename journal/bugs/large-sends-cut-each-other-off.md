@@ -21,7 +21,7 @@ To stop reading the rest was not tried: a few dozen slow senders could then keep
 
 ## Cost
 
-Latecomers are still cut off, and send again.
+Latecomers are still cut off, and send again: in one run of the script, the links carried 968 MB for 400.
 
 ## Test
 

@@ -17,7 +17,7 @@
 
 Once `close` has reached the producers, making another throws `IllegalStateException`.
 
-A producer also left the client's list before it had queued its last tasks. A second `close` could then end the threads under it, which fits one failure of `ClosingClientIT` with "event executor terminated". It now leaves last.
+A producer also left the client's list before it had queued its last tasks. A second `close` could then end the threads under it, which fits one failure of `ClosingClientIT` with "event executor terminated". `ClosingProducersTest` gets that error without the fix. It now leaves last.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # replay-crawls-after-a-merge
 
-- Status: fixed
+- Status: open
 - Class: Delays
 - Found by: a tester of a5a6928b (a model)
 
@@ -15,7 +15,10 @@
 
 ## Fix
 
-When an append follows a proved duplicate, the leader proposes it as following what that duplicate followed. The log's rule is unchanged, so replicas of two releases agree.
+In part. When an append follows a proved duplicate, the leader proposes it as following what that duplicate followed. The log's rule is unchanged, so replicas of two releases agree.
+
+Its script still showed the bug, in one run on four shared cores of a machine whose load was about 90: of 245,580 rows, 59,230 waited over 5 s, and the longest 7.3 s. It has not been run on quiet cores.
+By reading, [the search](../proving-duplicates.md) also costs a pause for each parent, since it reads only the lanes of the row that was asked for.
 
 ## Cost
 

@@ -50,7 +50,8 @@ class OpenBugsIT {
       cases = {
         "client-reaches-the-original",
         "commands-starve-retention",
-        "parked-sub-keys-slow-a-split"
+        "parked-sub-keys-slow-a-split",
+        "replay-crawls-after-a-merge"
       })
   @KnownBug(value = KnownBug.OF_EACH_CASE, failure = "1 show their bug")
   void braidIsRight(String bug) throws Exception {

@@ -1,10 +1,10 @@
 package dev.braid.sim.cases;
 
-import dev.braid.protocol.wire.Operation;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
+import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimProducer;
 import java.util.ArrayList;
