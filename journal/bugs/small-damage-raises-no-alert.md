@@ -1,6 +1,6 @@
 # small-damage-raises-no-alert
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -18,12 +18,12 @@ It came with 5b7c08d7. a5a6928b finds the damage at the restart, and the alert f
 
 ## Fix
 
-None yet.
+`SmallFileScrubber` hits the mark `log.file_damaged`, for a replica's files and for a node's own.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 
-`testing/repro/upgrades/small-damage-raises-no-alert`.
+`ScrubTest.aFileThatGoesBadOnEachNodeInTurnCostsNothing`, and [its script](../../testing/repro/upgrades/small-damage-raises-no-alert).

@@ -1,6 +1,6 @@
 # sound-disk-is-called-damaged
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -12,16 +12,17 @@ It is a small breach of N3, and loses nothing. It showed on new nodes in both ra
 
 ## Cause
 
-From the code, and not confirmed: `Recovery` takes the term from the last entry or the fetched checkpoint, so `Tail.setTerm` writes no file until the next election. `Scrubber` expects the file whenever the term is above 0.
+`Recovery` takes the term from the last entry or the fetched checkpoint, so `Tail.setTerm` writes no file until the next election. `Scrubber` expected the file whenever the term was above 0.
 
 ## Fix
 
-None yet.
+The file is expected only if recovery found it, or a term has been written since (`Tail.hasTermFile`).
+Two other ways to a false report were found by reading, and closed. A file is read again before it is called damaged, in case it was being replaced. And a replica that has stopped ignores a pass that was under way.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 
-`testing/repro/upgrades/sound-disk-is-called-damaged`.
+`ScrubTest.aRefilledDiskIsNotCalledDamaged`, and [its script](../../testing/repro/upgrades/sound-disk-is-called-damaged).

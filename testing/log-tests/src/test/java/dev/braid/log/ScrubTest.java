@@ -29,11 +29,30 @@ class ScrubTest {
     for (Node node : cluster.nodes) {
       assertThat(node.disk.damage(damage, (_, file) -> file.equals(name))).isTrue();
       cluster.world.runFor(15 * SECOND);
+      assertThat(node.count("log.file_damaged") + node.count("log.damage_in_tail")).isPositive();
     }
     cluster.nodes.forEach(node -> node.machine.kill());
     cluster.nodes.forEach(Node::start);
     cluster.write(1);
     cluster.awaitAgreement();
+  }
+
+  @Test
+  void aRefilledDiskIsNotCalledDamaged() {
+    Cluster cluster = new Cluster(Cluster.CRAMPED);
+    cluster.write(200);
+    Node node =
+        cluster.nodes.stream()
+            .filter(it -> it != cluster.leader().orElseThrow())
+            .findAny()
+            .orElseThrow();
+    node.machine.kill();
+    node.disk.wipe();
+    node.start();
+    cluster.write(1);
+    cluster.awaitAgreement();
+    cluster.world.runFor(15 * SECOND);
+    assertThat(node.count("log.file_damaged")).isZero();
   }
 
   @Test

@@ -48,7 +48,8 @@ final class NodeFolder {
     this.folder = node.disk().open(SavedMetadata.FOLDER);
     this.probe = new DiskProbe(node, folder);
     this.scrubber =
-        new SmallFileScrubber("node " + node.id(), folder, node.loop(), node.settings().log());
+        new SmallFileScrubber(
+            "node " + node.id(), folder, node.loop(), node.settings().log(), node.marks());
     scrubber.watch(SavedMetadata.FILE, () -> savedFormat != 0, () -> savedFormat = 0);
     scrubber.watch(
         FORMER_VOTERS_FILE,

@@ -77,10 +77,13 @@ final class Scrubber {
     this.checkTailAt = context.nanos() + REST_NANOS;
     this.smallFiles =
         new SmallFileScrubber(
-            "log " + context.log(), archive.folder(), context.loop(), context.settings());
+            "log " + context.log(),
+            archive.folder(),
+            context.loop(),
+            context.settings(),
+            context.marks());
     smallFiles.watch(Checkpoint.FILE, () -> true, archive::saveAgain);
-    smallFiles.watch(
-        Recovery.TERM_FILE, () -> tail.term() > 0 && tail.isTermDurable(), tail::saveTermAgain);
+    smallFiles.watch(Recovery.TERM_FILE, tail::hasTermFile, tail::saveTermAgain);
   }
 
   void watch(EpochFile epochs) {
@@ -286,6 +289,7 @@ final class Scrubber {
   }
 
   void stop() {
+    smallFiles.stop();
     if (repair != null) {
       repair.cancel();
     }

@@ -1,6 +1,7 @@
 package dev.braid.log.store;
 
 import dev.braid.log.LogSettings;
+import dev.braid.log.Marks;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
@@ -8,6 +9,7 @@ import dev.braid.protocol.port.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,12 +28,15 @@ public final class SmallFileScrubber {
   private final String owner;
   private final Folder folder;
   private final Loop loop;
+  private final Marks marks;
   private final long bytesPerSecond;
   private final List<Watched> watched = new ArrayList<>();
   private long scrubAt;
   private boolean stopped;
 
-  public SmallFileScrubber(String owner, Folder folder, Loop loop, LogSettings settings) {
+  public SmallFileScrubber(
+      String owner, Folder folder, Loop loop, LogSettings settings, Marks marks) {
+    this.marks = marks;
     this.owner = owner;
     this.folder = folder;
     this.loop = loop;
@@ -56,7 +61,8 @@ public final class SmallFileScrubber {
     List<Watched> damaged = new ArrayList<>();
     long bytes = 0;
     for (Watched file : saved) {
-      if (SmallFile.isSound(files, file.name)) {
+      // Twice, since another queue may replace the file in the middle of a reading.
+      if (IntStream.range(0, 2).anyMatch(_ -> SmallFile.isSound(files, file.name))) {
         bytes += files.size(file.name);
       } else {
         damaged.add(file);
@@ -72,6 +78,7 @@ public final class SmallFileScrubber {
     Runnable rest =
         () -> scrubAt = loop.nanos() + REST_NANOS + pass.bytes * Clock.SECOND / bytesPerSecond;
     for (Watched file : pass.damaged) {
+      marks.hit("log.file_damaged");
       LOG.warn("{}: the file '{}' is damaged or missing, and is saved again", owner, file.name);
       file.saveAgain.run();
     }

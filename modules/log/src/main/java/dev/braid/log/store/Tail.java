@@ -48,6 +48,7 @@ public final class Tail {
   private boolean closeSoon;
   private boolean leading;
   private int term;
+  private final boolean foundTermFile;
   private final long checkpointSecret;
   private long writes;
   private long termWrite;
@@ -68,6 +69,7 @@ public final class Tail {
     this.segment = checkpoint.nextSegment();
     this.openedAt = context.nanos();
     this.term = recovery.term();
+    this.foundTermFile = recovery.foundTermFile();
     this.checkpointSecret = checkpoint.secret();
     this.durableIndex = last().index();
     this.firstCached = durableIndex + 1;
@@ -157,6 +159,11 @@ public final class Tail {
     } else {
       done.accept(Optional.empty());
     }
+  }
+
+  /** A replica that was refilled takes its term from its log, and has no file until the next. */
+  public boolean hasTermFile() {
+    return (foundTermFile || termWrite > 0) && isTermDurable();
   }
 
   public boolean isTermDurable() {
