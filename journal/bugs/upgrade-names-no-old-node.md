@@ -1,6 +1,6 @@
 # upgrade-names-no-old-node
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -18,12 +18,12 @@ The code is the same in a5a6928b, but it takes a second format to show.
 
 ## Fix
 
-None yet.
+The command asks for at least its own release's format. The controller names silent nodes even if the cluster is in that format already.
 
 ## Cost
 
-None yet.
+`cluster upgrade` ends with 1 while a node is down and not drained, even with nothing to raise.
 
 ## Test
 
-`testing/repro/upgrades/upgrade-names-no-old-node`.
+`RollingUpgradeIT.aNewCommandNamesOldNodesThoughNoNewOneAnswers`, `CurrentAnswersTest.anUpgradeToThePresentFormatNamesASilentNode`, and [its script](../../testing/repro/upgrades/upgrade-names-no-old-node).

@@ -34,10 +34,7 @@ class Watch(Box):
         self.heal()
 
     def install_old(self):
-        if not (source := os.environ.get("RELEASED")):
-            source = "/run/source"
-            sh(f"mkdir {source} && git -C {self.checkout} archive a5a6928b | tar x -C {source}")
-            subprocess.run([f"{source}/braid", "--version"], check=True)
+        source = os.environ.get("RELEASED") or subprocess.check_output([self.checkout / ".ci/released"], text=True).strip()
         shutil.copytree(next(Path(source).glob(".braid/build/cli-*")), "/run/old/lib")
         sh(f"cp {source}/braid {source}/modules/server/src/main/resources/dev/braid/server/node*.options /run/old")
 

@@ -126,6 +126,13 @@ class RollingUpgradeIT {
         () -> assertThat(braid(2, THIS_RELEASE, "node can-stop 2")).contains("there is no node 2"));
   }
 
+  @Test
+  void aNewCommandNamesOldNodesThoughNoNewOneAnswers() {
+    cluster.start(1, Launch.DEFAULT.withJvmFlags(_ -> THIS_RELEASE));
+    assertThat(braid(1, next.jvmFlags(), "cluster upgrade --timeout 90s"))
+        .contains("nodes [1] run a release without format " + NextRelease.FORMAT);
+  }
+
   private void roll(int id, List<String> release, Runnable whileDown) {
     braid(0, THIS_RELEASE, "node can-stop --wait 90s " + id);
     LocalNode node = cluster.processes.node(id);

@@ -18,9 +18,7 @@ record FormatUpgrade(NodeContext node, ClusterMetadata metadata, Liveness livene
 
   Decision decide(int format) {
     int current = node.format().get();
-    if (format == current) {
-      return Decision.of();
-    } else if (format < current) {
+    if (format < current) {
       return refuse(
           "the cluster is in format %d, and cannot go back to %d".formatted(current, format));
     }
@@ -38,7 +36,7 @@ record FormatUpgrade(NodeContext node, ClusterMetadata metadata, Liveness livene
             .toList();
     // Worth trying again, since a new leader has yet to hear every node.
     return silent.isEmpty()
-        ? Decision.of(new Change.FormatRaised(format))
+        ? (format == current ? Decision.of() : Decision.of(new Change.FormatRaised(format)))
         : Decision.refuse(
             Problem.Code.UNAVAILABLE,
             "nodes %s do not answer, and may lack format %d: start them, or drain them"

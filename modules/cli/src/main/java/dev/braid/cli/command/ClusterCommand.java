@@ -2,6 +2,7 @@ package dev.braid.cli.command;
 
 import dev.braid.client.Admin;
 import dev.braid.gateway.GatewayPort;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Address;
 import dev.braid.server.ServerSettings;
 import dev.braid.server.Setting;
@@ -145,13 +146,15 @@ final class ClusterCommand {
     cluster.done("The cluster is in format " + cluster.ask(ClusterCommand::raiseFormat) + ".");
   }
 
-  /** To the newest of any node, so that the controller names those that have been left out. */
+  /**
+   * To the newest of this command or any node, so that the controller names those that have been
+   * left out.
+   */
   private static int raiseFormat(Admin admin) {
     int newest =
         admin.inspect(admin.cluster()).stream()
             .mapToInt(report -> report.version().newestFormat())
-            .max()
-            .orElseThrow(() -> new IllegalStateException("no node said what it runs: try again"));
+            .reduce(Format.CURRENT, Math::max);
     admin.raiseFormat(newest);
     return newest;
   }

@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport.Notice;
@@ -53,6 +54,23 @@ class CurrentAnswersTest {
     assertThat(answers)
         .hasSize(3)
         .doesNotHaveAnyElementsOfTypes(Result.Extent.class, Result.Messages.class);
+  }
+
+  /** It may be the only one with a newer release. */
+  @Test
+  void anUpgradeToThePresentFormatNamesASilentNode() {
+    SimNode controller = shop.cluster.leaderOf(Ids.CONTROLLER_LOG);
+    SimNode dead =
+        shop.cluster.nodes().stream().filter(it -> it != controller).findAny().orElseThrow();
+    shop.admin.call(new Operation.RaiseFormat(Format.CURRENT), Result.Done.class);
+    dead.machine().kill();
+    shop.run(10);
+    List<Result> answers = new ArrayList<>();
+
+    shop.admin.start(new Operation.RaiseFormat(Format.CURRENT), answers::add);
+
+    shop.cluster.await("it is answered", () -> !answers.isEmpty());
+    assertThat(answers.toString()).contains("nodes [" + dead.id() + "] do not answer");
   }
 
   @Test
