@@ -1,6 +1,6 @@
 # dead-nodes-count-as-up
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -16,12 +16,12 @@ It breaks N3. The queries of `grafana.json` were run in a real Prometheus. "Logs
 
 ## Fix
 
-None yet.
+The panels take `braid_cluster_nodes` from the controller's leader alone. With no leader they count the nodes that Prometheus can scrape. A log with no leader counts as short of replicas.
 
 ## Cost
 
-None yet.
+Import the dashboard again.
 
 ## Test
 
-`testing/repro/upgrades/dead-nodes-count-as-up`.
+`MonitoringTest`, and [its script](../../testing/repro/upgrades/dead-nodes-count-as-up).

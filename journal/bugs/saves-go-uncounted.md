@@ -1,6 +1,6 @@
 # saves-go-uncounted
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -16,12 +16,12 @@ Only `Answers.onSaved` counts, and only producers' appends reach it. `StandbyInt
 
 ## Fix
 
-None yet.
+A leader counts each message that a command saves: a mirror's, a restore's, or one copied from another history (`Lanes.onCopied`). Dead letters are appends, and go through `Answers` already.
 
 ## Cost
 
-None yet.
+Those messages are timed from when their entry was made, so their wait for the entry before is left out.
 
 ## Test
 
-`testing/repro/upgrades/saves-go-uncounted`.
+`StandbyTest.eachCopiedMessageCountsOnceAsSaved`, and [its script](../../testing/repro/upgrades/saves-go-uncounted).

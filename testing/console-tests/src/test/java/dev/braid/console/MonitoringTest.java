@@ -46,6 +46,7 @@ class MonitoringTest {
                 assertThat(prometheus.alerts())
                     .contains("BraidNodeDown", "BraidLogUnderReplicated")
                     .doesNotContain("BraidLogWithoutLeader"));
+        awaitPanels(prometheus, 2, 1);
         cluster.node(2).kill();
         cluster.node(2).start();
         until(
@@ -54,8 +55,23 @@ class MonitoringTest {
                     .contains("BraidReplicaWaiting", "BraidNodeNotReady"));
         cluster.node(1).kill();
         until(() -> assertThat(prometheus.alerts()).contains("BraidLogWithoutLeader"));
+        awaitPanels(prometheus, 1, 2);
       }
     }
+  }
+
+  /** The first three: nodes up, nodes down, and logs short of replicas, which all are. */
+  private static void awaitPanels(Prometheus prometheus, double up, double down)
+      throws IOException {
+    List<String> queries = dashboardQueries();
+    until(
+        () -> {
+          assertThat(prometheus.values(queries.get(0))).containsExactly(up);
+          assertThat(prometheus.values(queries.get(1))).containsExactly(down);
+          assertThat(prometheus.values(queries.get(2)))
+              .isNotEmpty()
+              .isEqualTo(prometheus.values("max(braid_cluster_logs)"));
+        });
   }
 
   private static void watchASale(LocalCluster cluster, Path credentials, Prometheus prometheus)

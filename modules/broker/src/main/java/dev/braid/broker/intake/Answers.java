@@ -48,6 +48,12 @@ final class Answers {
     this.savedBytes = context.node().marks().tally("intake.saved_bytes");
   }
 
+  /** A mirror's or a restore's message is timed from when its entry was made. */
+  void onCopied(int bytes) {
+    saves.add(context.nanos() - context.proposals().confirmedAt());
+    savedBytes.add(bytes);
+  }
+
   void onVerdict(Arrival arrival, Verdict verdict) {
     LaneQueue<Arrival> queue = arrival.queue;
     if (queue != null) {

@@ -68,6 +68,7 @@ final class CopiedLanes {
           lanes.clock(),
           lanes.historyStamp);
       lanes.openSegment().onSaved(lanes.clock());
+      lanes.onCopied.accept(record.length());
     }
   }
 

@@ -103,7 +103,7 @@ final class Gauges {
   private void cluster() {
     for (String state : List.of("up", "down", "draining")) {
       long count = view.nodes().stream().filter(node -> stateOf(node).equals(state)).count();
-      gauge("cluster.nodes", Tags.of("state", state), count, "Nodes, as the controller sees them.");
+      gauge("cluster.nodes", Tags.of("state", state), count, "Nodes, as the controller last said.");
     }
     long unsettled = view.logs().stream().filter(log -> !log.isSettled()).count();
     gauge("cluster.logs", Tags.empty(), view.logs().size(), "Logs, with the controller's.");

@@ -11,6 +11,7 @@ import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.StandbyWrite;
@@ -38,6 +39,21 @@ class StandbyTest {
           TopicSettings.DEFAULT,
           LogSettings.DEFAULT,
           Tuning.DEFAULT.withLaneMessagesPerSecond(2_000));
+
+  @Test
+  void eachCopiedMessageCountsOnceAsSaved() {
+    createStandby(1, TopicSettings.DEFAULT.withSplitting(false));
+    copy(0, 50);
+    copy(0, 70);
+
+    assertThat(
+            LongStream.rangeClosed(0, NodeReport.Count.LAST_BUCKET)
+                .map(it -> shop.marks("intake.save." + it))
+                .sum())
+        .isEqualTo(70);
+    assertThat(shop.marks("intake.saved_bytes"))
+        .isEqualTo(copyFor(lane(), 0, 70).records().stream().mapToLong(it -> it.length()).sum());
+  }
 
   @Test
   void aLateCopyAddsNothingAfterSealsAndARestart() {
