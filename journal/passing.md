@@ -21,8 +21,9 @@ Only the last was built.
 
 1. The setting is the group's, in the metadata.
 2. Once each slice of a sealed lane is finished, stuck or held, its leader commits `Pass`. That must be committed: from then on a sub-key that is parked in a finished range belongs to the child, and the parent must refuse its release.
-3. The parent answers its children with the unfinished ranges. Each child commits them as holds, along with its release.
+3. The parent answers its children with the unfinished ranges. Each child commits them as holds, along with its release. In a strict group it takes them all, even those outside its own range.
 4. The child goes on asking. When the parent has finished more, the child commits `NarrowHolds`, and inherits what was parked in the freed ranges.
+5. A child with holds pauses [if passing is turned off](bugs/pass-off-leaves-a-lane-passed.md), or [if a whole slice of the parent is no longer stuck](bugs/outage-passes-a-sound-backlog.md).
 
 A child of a passed parent always commits before it delivers. Otherwise one leader could deliver on a full answer, and its successor act on an earlier one, and grant the slices afresh under a live lease.
 
@@ -40,7 +41,7 @@ In the simulator, from the command until 500 other payments were handled, at 1 m
 
 ## What it costs
 
-- A lane with a hold counts as stuck. So merges wait for it, and that group's load does not split it. This bounds the chain of held lanes.
+- Merges wait for a lane with a hold. If the hold is in the lane's own range, that group's load does not split it either. This bounds the chain of held lanes.
 - When a hold ends, each later lane is scanned for that one position.
 - In a sealed lane of such a group, a failing message is isolated even if its worker fails everything. A lone worker at a run of bad messages looks just like that.
 

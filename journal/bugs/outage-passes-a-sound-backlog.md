@@ -1,6 +1,6 @@
 # outage-passes-a-sound-backlog
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -21,8 +21,14 @@ Each hold then ends as its own slice of the parent is finished, so the strict gr
 
 ## Fix
 
-None has been tried yet. Pass no lane while its worker fails on everything. Or end no hold, and read no further in a child, while a passed parent has unfinished slices that are not stuck.
+A child with a hold of several positions asks that parent every 100 ms whether all such slices are still stuck (`Finished.onlyStuck`). It sends only while the last answer says so, and is under 2 s old (`PassedParents`). A lane in between passes its parents' answer on.
+
+Two simpler rules were weighed, and not built. To pass no lane while its worker fails on everything would stop a lone worker at a run of bad messages for good. To end no hold would still let the ranges that were finished before the outage overtake.
+
+## Cost
+
+It needs format 5. With more than 32 stuck messages in a parent, its descendants pause while that parent has no leader. They learn that the outage has ended up to 100 ms late, or 2 s if they are cut off from it.
 
 ## Test
 
-[Its script](../../testing/repro/groups/outage-passes-a-sound-backlog.sh).
+`PassTest.afterAnOutageTheParentsBacklogComesFirst`, and [its script](../../testing/repro/groups/outage-passes-a-sound-backlog.sh).

@@ -1,6 +1,6 @@
 # pass-off-leaves-a-lane-passed
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -21,8 +21,13 @@ It is not [pass-off-is-not-awaited](pass-off-is-not-awaited.md): every log has t
 
 ## Fix
 
-None has been tried yet. Send nothing from a lane that has holds while its group does not pass.
+A lane that has holds sends nothing while its log's catalog says that the group does not pass (`PassedParents`). That alone would stop only the child with the stuck position. So in a strict group each child now holds all of the parent's unfinished ranges, even those outside its own, and hands them on when it is passed in turn.
+Health and `BraidStuckMessageHoldsChildren` say again that the stuck message holds up the children.
+
+## Cost
+
+Holds outside a lane's range need format 5, and a lane that was released earlier has none. They delay the lane's merges, but not its splits. When it is sealed, its children wait for one more commit, the `Pass`. What a worker had been sent before `--off` is still handled.
 
 ## Test
 
-[Its script](../../testing/repro/groups/pass-off-leaves-a-lane-passed.sh).
+`PassTest.turnedOffItWaitsForALaneThatWasPassed`, and [its script](../../testing/repro/groups/pass-off-leaves-a-lane-passed.sh).

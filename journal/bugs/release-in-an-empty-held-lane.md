@@ -1,6 +1,6 @@
 # release-in-an-empty-held-lane
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -21,8 +21,12 @@ It is a remainder of [release-in-an-empty-child](release-in-an-empty-child.md).
 
 ## Fix
 
-None has been tried yet. In `heirOf`, a lane that is not passed has no heir while the awaited range is held.
+`Lane.hasPassedOn` is false while the range that the child awaits is held.
+
+## Cost
+
+Replicas must apply a release alike, so it needs format 5.
 
 ## Test
 
-[Its script](../../testing/repro/groups/release-in-an-empty-held-lane.sh).
+`PassTest.aSubKeyIsReleasedInAHeldLaneThatWasSealedEmpty`, and [its script](../../testing/repro/groups/release-in-an-empty-held-lane.sh).

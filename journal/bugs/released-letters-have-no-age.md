@@ -1,6 +1,6 @@
 # released-letters-have-no-age
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -16,12 +16,12 @@ It breaks N79 and O8. `group describe` and `braid_group_lag_seconds` both say 0 
 
 ## Fix
 
-None yet.
+A release commits its log's uptime (`ParkedSubKey.releasedMillis`), and `Lag.millis` counts from there, through failovers. The letters' own age would raise the alert at each release of an old sub-key.
 
 ## Cost
 
-None yet.
+Only a release in format 5 has a time.
 
 ## Test
 
-`testing/repro/upgrades/released-letters-have-no-age`.
+`LagTest.aDeadLetterIsOwedFromItsReleaseThroughAFailover`, and [its script](../../testing/repro/upgrades/released-letters-have-no-age).

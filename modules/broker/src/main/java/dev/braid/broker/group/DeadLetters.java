@@ -122,14 +122,14 @@ final class DeadLetters {
       return;
     }
     groupLane.propose(
-        new Parking.Release(release.parked(), release.from()),
+        new Parking.Release(release.parked(), release.from(), context.clock().uptimeMillis()),
         () -> {
           // The group may have been dropped, or have finished the lane, earlier in the same entry.
           if (groupLane.cursor() == null) {
             done.accept(
                 Result.Failed.of(
                     Problem.Code.INVALID, "the group has left lane " + groupLane.lane.id()));
-          } else if (groupLane.lane.hasPassedOn(groupLane.group, release.parked())) {
+          } else if (groupLane.lane.heirOf(groupLane.group, release.parked()).isPresent()) {
             done.accept(
                 passedOn(groupLane.lane.heirOf(groupLane.group, release.parked()).orElseThrow()));
           } else if (parking().find(release.parked()).orElse(parked.get()).replayed()
@@ -206,7 +206,9 @@ final class DeadLetters {
         .filter(child -> heirs.contains(child.id()))
         .forEach(child -> own.removeAll(parking().within(child.range())));
     if (groupLane.cursor().passed()) {
-      own.removeIf(it -> groupLane.lane.hasPassedOn(groupLane.group, it.id()));
+      own.removeIf(
+          it ->
+              groupLane.lane.hasPassedOn(groupLane.group, it.id(), context.node().format().get()));
     }
     return own;
   }

@@ -449,6 +449,7 @@ public final class DeliveryManager {
   private static boolean isCaughtUp(LaneDelivery delivery) {
     return delivery.isReleased()
         && !delivery.isStuck()
+        && !delivery.hasHolds()
         && delivery.senders().stream()
             .allMatch(
                 sender -> sender.workNanos() < KEEPING_UP_NANOS / 4 && !sender.hasStraggler());

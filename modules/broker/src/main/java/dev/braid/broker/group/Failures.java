@@ -424,6 +424,6 @@ final class Failures {
         it.replayed,
         slices.senderAt(it.position).worker,
         (context.nanos() - it.sinceNanos) / Clock.MILLISECOND,
-        groupLane.cursor().passed());
+        groupLane.cursor().passed() && groupLane.mayPass());
   }
 }

@@ -144,8 +144,17 @@ final class Lag {
     return Math.round(lag);
   }
 
-  /** The age of the oldest of those that are in the lane. */
+  /** How long the oldest has been owed. A dead letter is owed from its release. */
   long millis() {
+    long now = context.clock().uptimeMillis();
+    return groupLane.cursor().parking().subKeys().stream()
+        .filter(it -> it.state() != ParkedSubKey.State.PARKED && it.replayed() < it.letters())
+        .filter(it -> it.releasedMillis() > 0)
+        .mapToLong(it -> now - it.releasedMillis())
+        .reduce(millisInLane(), Math::max);
+  }
+
+  private long millisInLane() {
     long now = context.logMillis();
     long offset = slices.senders().stream().mapToLong(this::nextOf).min().orElseThrow();
     long oldest = offset < groupLane.lane.end() ? backlog.millisAt(offset) : now;

@@ -42,6 +42,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
   final Failures failures;
   final DeadLetters deadLetters;
   final Lag lag;
+  final PassedParents passedParents;
 
   /**
    * The parents that the group is not yet known to have finished, or whose parked sub-keys wait for
@@ -94,6 +95,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
     this.deadLetters = new DeadLetters(context, groupLane, this, topics);
     this.failures = new Failures(context, groupLane, this, deadLetters, registry);
     this.lag = new Lag(context, groupLane, this, failures, backlog);
+    this.passedParents = new PassedParents(context);
     if (!cursor().released()) {
       waitingFor.addAll(lane.info().parents());
       cursor().inheritedFrom().forEach(waitingFor::remove);
@@ -134,7 +136,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
    */
   boolean isStuck() {
     return failures.isAnyStuck()
-        || hasHolds()
+        || cursor().isHeld(lane.info().range())
         || senders.stream().anyMatch(ReplaySender.class::isInstance);
   }
 
@@ -153,7 +155,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
    */
   @Override
   public boolean maySend() {
-    return hasStarted() && isReleased();
+    return hasStarted() && isReleased() && !passedParents.comeFirst();
   }
 
   /** Dead letters are older than all of the lane's messages, and replaying them makes room. */
@@ -216,6 +218,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
 
   /** Brings the senders into line with the cursor. */
   void sync(Map<Long, SliceSender> byGrant, Recalls recalls, boolean inherited) {
+    passedParents.sync(cursor());
     List<SliceSender> next =
         cursor().slices().stream()
             .map(
@@ -232,7 +235,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
   }
 
   private SliceSender newSender(Slice slice, boolean inherited) {
-    if (cursor().isHeld(slice.range())) {
+    if (cursor().isHeld(slice.range()) && cursor().parking().replayingIn(slice.range()).isEmpty()) {
       return new HeldSender(context, groupLane, this, slice);
     }
     Double planned = plannedShares.remove(slice.range());

@@ -1,9 +1,5 @@
 package dev.braid.broker.group;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
-
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
@@ -20,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,11 +28,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A group may choose to pass a parent in which only stuck sub-keys are left. The child then
  * commits a {@link Hold} for each unfinished range, reads the rest, and goes on asking about those.
+ * In a strict group it does so even for ranges outside its own: see {@link PassedParents}.
  */
 final class ParentGate {
   private static final Logger LOG = LoggerFactory.getLogger(ParentGate.class);
   private static final long ASK_NANOS = 100 * Clock.MILLISECOND;
-  private static final long ASK_SELDOM_NANOS = Clock.SECOND;
+  static final long ASK_SELDOM_NANOS = Clock.SECOND;
 
   /** Finds a lane's delivery for a group; or null. */
   interface Lookup {
@@ -59,12 +55,11 @@ final class ParentGate {
     if ((child.isReleased() && !child.hasHolds()) || context.nanos() < child.askParentsAt) {
       return;
     }
-    boolean urgent = child.members().isLive() && !child.isReleased();
+    boolean urgent =
+        child.members().isLive() && (!child.isReleased() || child.passedParents.isAnyWatched());
     child.askParentsAt = context.nanos() + (urgent ? ASK_NANOS : ASK_SELDOM_NANOS);
     if (child.isReleased()) {
-      child.cursor().holds().stream()
-          .collect(groupingBy(Hold::parent, TreeMap::new, mapping(Hold::range, toList())))
-          .forEach((parent, held) -> ask(child, parent, held));
+      child.passedParents.held().forEach((parent, held) -> ask(child, parent, held));
       return;
     }
     child
@@ -142,7 +137,14 @@ final class ParentGate {
         Optional.ofNullable(parent)
             .filter(it -> it.cursor().passed())
             .map(it -> it.cursor().unfinishedAt(it.lane.end()));
-    boolean answers = finished || unfinished.filter(it -> isNews(it, question.held())).isPresent();
+    boolean answers =
+        finished
+            || unfinished
+                .filter(
+                    it ->
+                        isNews(it, question.held())
+                            || PassedParents.mustWatch(context, question.held()))
+                .isPresent();
     if (answers) {
       long child = question.child();
       List<ParkedSubKey> parked = parent == null ? List.of() : parent.cursor().parking().subKeys();
@@ -154,11 +156,22 @@ final class ParentGate {
               child,
               parked,
               parent == null,
-              unfinished);
+              unfinished,
+              unfinished.isPresent() && !mayHaveSoundMessages(parent));
       context.node().peers().send(from, answer);
     }
     // With no delivery, the log has yet to adopt the group, or has dropped it.
     return answers || parent == null;
+  }
+
+  /**
+   * In a passed lane, or its ancestors. A sub-key that was stuck alone has been passed for good.
+   */
+  private static boolean mayHaveSoundMessages(LaneDelivery passed) {
+    return passed.passedParents.mayHaveSoundMessages()
+        || passed.senders().stream()
+            .filter(it -> it.range.width() > 1 && !(it instanceof HeldSender))
+            .anyMatch(it -> !passed.isDone(it) && !passed.failures.isStuckAlone(it));
   }
 
   private static boolean isNews(List<Range> unfinished, List<Range> held) {
@@ -186,12 +199,17 @@ final class ParentGate {
    * none. And a passed parent's earlier answer, with holds, may yet reach such a leader.
    */
   void onFinished(LaneDelivery child, PeerMessage.Finished finished) {
+    child.passedParents.onAnswer(finished.parent(), finished.onlyStuck());
     if (!child.waitingFor.contains(finished.parent())) {
       narrowHolds(child, finished);
       return;
     }
+    Range awaited =
+        context.node().format().get() >= Hold.SHARED_FORMAT
+            ? child.group.awaitedBy(child.lane.info())
+            : child.lane.info().range();
     List<Hold> holds =
-        new Hold(finished.parent(), child.lane.info().range())
+        new Hold(finished.parent(), awaited)
             .within(finished.unfinished().orElse(List.of()))
             .toList();
     List<ParkedSubKey> parked =
@@ -212,14 +230,16 @@ final class ParentGate {
 
   /** The next question follows at once, so that the parent's leader has one to answer. */
   private void narrowHolds(LaneDelivery child, PeerMessage.Finished finished) {
-    if (isHeldFor(child, finished.parent())) {
+    List<Range> unfinished = finished.unfinished().orElse(List.of());
+    List<Range> held = child.passedParents.held().get(finished.parent());
+    if (held != null && isNews(unfinished, held)) {
       var narrow =
           new Command.NarrowHolds(
               finished.child(),
               finished.group(),
               finished.parent(),
-              finished.unfinished().orElse(List.of()),
-              finished.parked());
+              unfinished,
+              new Parking(finished.parked(), false).within(child.lane.info().range()));
       context.proposals().hurry(narrow, _ -> child.askParentsAt = context.nanos());
     }
   }

@@ -120,7 +120,10 @@ public record Cursor(
         group, released, sinceMillis, slices, parking, inheritedFrom, released, holds);
   }
 
-  /** A held slice has been sent nothing, so it is still at the offset where the cursor began. */
+  /**
+   * A held slice has been sent nothing, so it is still at the offset where the cursor began. A
+   * replay that began before another parent's hold keeps its grant.
+   */
   Cursor narrow(Command.NarrowHolds command, LongSupplier newGrant) {
     List<Hold> old = holds.stream().filter(it -> it.parent() == command.parent()).toList();
     List<Hold> kept = old.stream().flatMap(it -> it.within(command.unfinished())).toList();
@@ -133,7 +136,8 @@ public record Cursor(
         group,
         released,
         sinceMillis,
-        regrant(range -> overlaps(old, range), kept, newGrant),
+        regrant(
+            range -> overlaps(old, range) && parking.replayingIn(range).isEmpty(), kept, newGrant),
         parking.inheriting(freed, offset()),
         inheritedFrom,
         passed,

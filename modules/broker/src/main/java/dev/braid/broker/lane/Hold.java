@@ -9,6 +9,12 @@ import java.util.stream.Stream;
  * has passed.
  */
 public record Hold(long parent, Range range) {
+  /**
+   * From this format on, every child in a strict group holds all of a parent's unfinished ranges,
+   * and not just its own part. So each descendant knows that it has an unfinished ancestor.
+   */
+  public static final int SHARED_FORMAT = 5;
+
   /** The parts of it that lie in these ranges. */
   public Stream<Hold> within(List<Range> ranges) {
     return ranges.stream().filter(range::overlaps).map(it -> new Hold(parent, range.intersect(it)));

@@ -67,7 +67,7 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
 
   /** Asks for a replay, from the dead letter with this number. */
   @Tag(3)
-  public record Release(long id, long from) implements Change {}
+  public record Release(long id, long from, @Since(5) long uptimeMillis) implements Change {}
 
   @Tag(4)
   public record BeginReplay(long id) implements Change {}
@@ -141,7 +141,7 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
               release.id,
               it ->
                   it.state() == State.PARKED
-                      ? it.replayedTo(release.from).withState(State.RELEASED)
+                      ? it.replayedTo(release.from).releasedAt(release.uptimeMillis)
                       : it);
       case BeginReplay begin -> update(begin.id, it -> it.withState(State.REPLAYING));
       case Replayed replayed -> update(replayed.id, it -> it.replayedTo(replayed.count));

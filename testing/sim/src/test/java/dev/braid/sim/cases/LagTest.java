@@ -48,6 +48,36 @@ class LagTest {
   }
 
   @Test
+  void aDeadLetterIsOwedFromItsReleaseThroughAFailover() {
+    Crew ledger = shop.ledger(1, 20_000);
+    ledger.throwOn(_ -> true);
+    shop.admin.call(new Operation.SetDeadLetters(TOPIC, "ledger", "dead", 0), Result.Done.class);
+    var bad = shop.producers.getFirst().send("shop", "bad");
+    shop.run(3);
+    int group = shop.cursorOf(lane).group();
+    shop.admin.call(new Operation.DeadLetterMessage(lane.id(), group, bad.id()), Result.Done.class);
+    shop.run(30);
+    ledger.workers.removeFirst().crash();
+    assertThat(shop.cursorOf(lane).lagMillis()).isZero();
+
+    long parked = shop.cursorOf(lane).parked().getFirst().id();
+    shop.admin.call(new Operation.ReleaseSubKey(lane.id(), group, parked, 0), Result.Done.class);
+    shop.run(70);
+    assertThat(shop.cursorOf(lane).lagMillis()).isBetween(69_000L, 72_000L);
+    for (var node : shop.cluster.nodes()) {
+      node.machine().kill();
+      node.start();
+      shop.cluster.awaitWhole();
+    }
+    assertThat(shop.cursorOf(lane).lagMillis()).isGreaterThan(60_000);
+
+    ledger.hire(1, 20_000);
+    ledger.throwOn(_ -> false);
+    shop.close();
+    shop.cluster.await("it has no lag", () -> shop.cursorOf(lane).lagMillis() == 0);
+  }
+
+  @Test
   void aTimeThatIsYetToComeMeansTheEnd() {
     traffic.burst(500);
     shop.run(2);

@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -16,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group passes its stuck sub-keys. The checker sees to each sub-key's order, and to gaps. */
 class PassTest {
@@ -132,6 +134,88 @@ class PassTest {
     assertThat(others.sends()).noneMatch(ledger::hasHandled);
     ledger.throwOn(_ -> false);
     shop.close();
+  }
+
+  /** Only one of the first two children has the stuck order's position. */
+  @ParameterizedTest(name = "{0} generations")
+  @ValueSource(ints = {1, 2})
+  void turnedOffItWaitsForALaneThatWasPassed(int generations) {
+    stick(2, 1);
+    pass(true);
+    splitAll(generations);
+    assertThatOnlyTheyWait(1);
+
+    pass(false);
+    Traffic others = shop.everyone().burst(100);
+    shop.run(5);
+    shop.cluster.nodes().forEach(it -> it.machine().losePower());
+    shop.cluster.nodes().forEach(SimNode::start);
+    shop.run(20);
+
+    assertThat(others.sends()).allMatch(Sent::isSaved).noneMatch(ledger::hasHandled);
+    assertThat(shop.cursorOf(root).stuck().getFirst().passed()).isFalse();
+    pass(true);
+    awaitHandled(others);
+    pass(false);
+    ledger.throwOn(_ -> false);
+    shop.close();
+  }
+
+  /** The backlog is one merchant's, so the others' ranges are finished throughout. */
+  @ParameterizedTest(name = "{0} generations")
+  @ValueSource(ints = {1, 2})
+  void afterAnOutageTheParentsBacklogComesFirst(int generations) {
+    ledger = shop.ledger(1, 10 * MILLISECOND);
+    ledger.throwOn(_ -> true);
+    pass(true);
+    Traffic backlog = shop.merchant("shop").burst(3_000);
+    shop.cluster.await("it is saved", () -> backlog.sends().stream().allMatch(Sent::isSaved));
+    splitAll(generations);
+    shop.run(30);
+    assertThat(shop.marks("group.passed")).isPositive();
+    List<MessageId> stuck =
+        shop.cursorOf(root).stuck().stream().map(it -> it.failure().id()).toList();
+    ledger.group.mayPass(it -> stuck.contains(it.id()));
+
+    ledger.throwOn(_ -> false);
+    shop.cluster.await("nothing is stuck", () -> shop.cursorOf(root).stuck().isEmpty());
+    assertThat(backlog.sends()).anyMatch(it -> !ledger.hasHandled(it));
+    Traffic later = shop.everyone().burst(200);
+
+    awaitHandled(later);
+    shop.close();
+  }
+
+  @Test
+  void aSubKeyIsReleasedInAHeldLaneThatWasSealedEmpty() {
+    stick(2, 2);
+    pass(true);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 0), Result.Done.class);
+    shop.run(3);
+    int group = shop.cursorOf(root).group();
+    shop.admin.call(
+        new Operation.DeadLetterMessage(root.id(), group, waiting.getFirst().id()),
+        Result.Done.class);
+    LaneInfo empty = shop.admin.merge(shop.admin.split(root.id(), 2));
+    shop.run(5);
+    pass(false);
+    shop.admin.split(empty.id(), 2);
+    ledger.throwOn(it -> it.id().equals(waiting.getLast().id()));
+
+    long parked = shop.cursorOf(empty).parked().getFirst().id();
+    shop.admin.call(new Operation.ReleaseSubKey(empty.id(), group, parked, 0), Result.Done.class);
+
+    shop.cluster.await("it is replayed", () -> ledger.hasHandled(waiting.getFirst()));
+    ledger.throwOn(_ -> false);
+    shop.close();
+  }
+
+  private void splitAll(int generations) {
+    for (int i = 0; i < generations; i++) {
+      shop.openLanes().forEach(it -> shop.admin.split(it.id(), 2));
+      shop.run(1);
+    }
   }
 
   /** The handler throws only on each order's first message, so it would take the later ones. */
