@@ -90,7 +90,7 @@ final class NextRelease {
 
   NextRelease(Path folder) throws IOException {
     this.folder = folder.toAbsolutePath();
-    for (String module : List.of("protocol", "client", "log", "broker")) {
+    for (String module : List.of("protocol", "client", "log", "broker", "cli")) {
       read(Path.of("..", "..", "modules", module, "src", "main", "java"));
     }
     edit("Format", "CURRENT = \\d+", _ -> "CURRENT = " + FORMAT);
