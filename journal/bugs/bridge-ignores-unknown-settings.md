@@ -1,23 +1,25 @@
 # bridge-ignores-unknown-settings
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-**Crash or hole; minor.** With `SECURITY.PROTOCOL=SSL` or `security.protocl=SSL`, the bridge copied 100 of 100 messages in clear to a plain port, and did not mention the setting.
-- *Promise:* none is stated. A node's own file refuses unknown names.
-- *Cause:* `KafkaSettings.java:43` passes on any name.
-- *Right:* warn of a name that Kafka does not know.
-- *Kind:* a mistyped setting falls back to its default in silence.
+With a mistyped `security.protocol`, a bridge copied in clear.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+Kafka ignores a name that it does not know.
 
 ## Fix
 
-None has been tried yet.
+The bridge refuses one. Beside a plug-in, which may read any name, it refuses only those that resemble Kafka's.
+
+## Cost
+
+A file with settings for other programs must lose them.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/reports/bridge-ignores-unknown-settings.sh).
+`DestinationChecksTest`, and on real processes `testing/repro/reports/bridge-ignores-unknown-settings.sh`.

@@ -1,25 +1,25 @@
 # bridge-without-topic-ids
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-**Loss. Shown,** with a stand-in, and once with two real Kafka 2.7.2 clusters.
+Bridges into two clusters of Kafka 2.7 divided a topic between them.
 
-- **Outside:** a topic's ID is in Metadata only from version 10 (`MetadataResponse.json`; KIP-516, Kafka 2.8). The 4.4.0 client still works with older brokers, and gives the zero ID for all their topics (`Cluster.topicId`). Any other server that stops at version 9 is the same.
-- **Code:** the ID is taken to differ between clusters (`KafkaTopic.java:23`, `67`), and is all that tells their groups apart (`Destination.java:32`).
-- **Effect:** bridges into two such clusters join one group, `bridge.payments.AAAAAAAAAAAAAAAAAAAAAA.1`, and divide the topic. Of 5,000 messages, one cluster got 2,700 and the other 2,300 (2,900 and 2,100 on real Kafka). Neither bridge complained.
-  Only read: a topic that is made again is not noticed either (`KafkaTopic.java:80`). `docs/bridge.md` names no oldest version of Kafka.
-- **Control:** with Metadata 11, each cluster gets all 5,000.
+## Cause
 
-The cause and the proposed fix come from reading a5a6928b.
+Every topic has the zero ID there, and only the ID tells the bridges' groups apart.
 
 ## Fix
 
-None has been tried yet.
+A bridge refuses a topic with no ID.
+
+## Cost
+
+It needs Kafka 2.8 or later.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/specs/bridge-without-topic-ids).
+`DestinationChecksTest`, and on real processes `testing/repro/specs/bridge-without-topic-ids`.

@@ -1,24 +1,25 @@
 # many-reads-stop-the-node
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Crash or hole;** D8, D13.
-- **Trigger:** without credentials, one client sends 150,000 sound `ReadLane` calls (4 MB) on one connection, and reads every answer.
-- **Effect:** the leader ends with status 70: `RejectedExecutionException ... queued tasks = 65536`. 3 runs of 3.
-- **Control:** 50 calls at a time. The node runs on.
-- **Cause:** each call queues a read (`LaneReads.java:77`), with no bound. A full queue halts the node (`FileDisk.java:32,193`).
-- **Fix:** bound the reads under way for callers, and answer `UNAVAILABLE` beyond that.
+150,000 reads on one connection ended the leader.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+Each joined the disk's queue, and a full queue halts the node.
 
 ## Fix
 
-None has been tried yet.
+`CallsUnderWay` admits 256 calls of each operation for each principal, and 2,048 for a log. The rest are answered `UNAVAILABLE`.
+
+## Cost
+
+Callers without credentials share one allowance, as do administrators of the whole cluster.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/storage/many-reads-stop-the-node.py).
+`NodeMemoryTest.callsBeyondTheBoundAreRefusedAtOnce`.

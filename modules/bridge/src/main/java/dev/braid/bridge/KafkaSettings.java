@@ -19,10 +19,15 @@ import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -36,10 +41,15 @@ public final class KafkaSettings {
           MAX_BLOCK_MS_CONFIG, 5_000,
           REQUEST_TIMEOUT_MS_CONFIG, 10_000);
 
+  /** With those whose value is one class, these name plug-ins. */
+  private static final Set<String> PLUG_IN_LISTS =
+      Set.of("interceptor.classes", "metric.reporters", "security.providers", "config.providers");
+
   private final Map<String, Object> values = new HashMap<>(DEFAULTS);
   private final Duration longestSend;
 
   private KafkaSettings(String servers, Properties given) {
+    requireKnown(given.stringPropertyNames());
     given.forEach((name, value) -> values.put((String) name, value));
     values.put(BOOTSTRAP_SERVERS_CONFIG, servers);
     values.put(KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
@@ -73,6 +83,39 @@ public final class KafkaSettings {
     } catch (ConfigException e) {
       throw new IllegalArgumentException("Kafka's settings: " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Kafka ignores a name that it does not know, so a slip in {@code security.protocol} would send
+   * in clear. A plug-in may read any name, but none that passes for one of Kafka's.
+   */
+  private static void requireKnown(Set<String> names) {
+    Map<String, ConfigDef.ConfigKey> known =
+        new HashMap<>(AdminClientConfig.configDef().configKeys());
+    known.putAll(ProducerConfig.configDef().configKeys());
+    boolean hasPlugIn =
+        names.stream()
+            .anyMatch(
+                it ->
+                    PLUG_IN_LISTS.contains(it)
+                        || (known.containsKey(it)
+                            && known.get(it).type == ConfigDef.Type.CLASS
+                            && !it.endsWith(".serializer")));
+    for (String name : new TreeSet<>(names)) {
+      boolean mayBeOfAPlugIn =
+          hasPlugIn
+              && !letters(name).startsWith("security")
+              && !letters(name).matches("s.{4,8}protocol")
+              && known.keySet().stream().noneMatch(it -> letters(it).equals(letters(name)));
+      if (!known.containsKey(name) && !PLUG_IN_LISTS.contains(name) && !mayBeOfAPlugIn) {
+        throw new ConfigException(
+            "a Kafka producer has no setting " + name + ": correct it, or remove it");
+      }
+    }
+  }
+
+  private static String letters(String name) {
+    return name.toLowerCase(Locale.ROOT).replaceAll("[^a-z]", "");
   }
 
   Map<String, Object> values() {

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -23,6 +24,17 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * @param id Kafka's, which differs between clusters, and after the topic is made again
  */
 record KafkaTopic(String name, String id, int partitions, boolean hasBeenWritten) {
+  KafkaTopic {
+    // With no ID, bridges into two clusters would join one group, and divide the messages.
+    if (id.equals(Uuid.ZERO_UUID.toString())) {
+      throw new IllegalStateException(
+          "Kafka's topic "
+              + name
+              + " has no ID, so it cannot be told from another of that name: a bridge needs Kafka"
+              + " 2.8 or later, with an inter.broker.protocol.version to match");
+    }
+  }
+
   /** Throws {@link IllegalStateException} if it cannot be found, or would not keep every record. */
   static KafkaTopic find(KafkaSettings settings, String name, Duration timeout)
       throws InterruptedException {

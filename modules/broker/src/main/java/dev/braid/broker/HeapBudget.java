@@ -63,6 +63,11 @@ public record HeapBudget(long heapBytes, long commonHeapBytes, long gatewayBytes
     return new HeapBudget(heapBytes, commonHeapBytes, Math.min(heapBytes / 4, directBytes / 2));
   }
 
+  /** For a log that also has a replica in a heap of this size. */
+  public HeapBudget beside(long peerHeapBytes) {
+    return new HeapBudget(heapBytes, Math.min(commonHeapBytes, peerHeapBytes), gatewayBytes);
+  }
+
   /** The full limit on the requests that it is passing on, in relays and tunnels. */
   public long forwardingBytes() {
     return heapBytes / 8;

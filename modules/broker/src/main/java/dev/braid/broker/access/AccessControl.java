@@ -71,6 +71,19 @@ public final class AccessControl {
         : new RuleAuthorizer(this, connection);
   }
 
+  /**
+   * For a principal's requests that another node has checked. {@code from} is for the audit log.
+   */
+  public Authorizer passForForwarded(String principal, Object from) {
+    return rules == null || principal.isEmpty()
+        ? Authorizer.FREE
+        : new ForwardedAuthorizer(this, principal, from);
+  }
+
+  int nodeId() {
+    return node.id();
+  }
+
   Rules rules() {
     return rules;
   }

@@ -49,7 +49,7 @@ public final class AuditLog {
    *
    * @param principal empty unless the rules know it
    */
-  void onRefused(String principal, Connection from, Problem problem) {
+  void onRefused(String principal, Object from, Problem problem) {
     boolean isDenied = problem.code() == Problem.Code.DENIED;
     node.marks().hit(isDenied ? "access.denied" : "access.deferred");
     Lines lines = refusals.computeIfAbsent(new Source(principal, isDenied), _ -> new Lines());

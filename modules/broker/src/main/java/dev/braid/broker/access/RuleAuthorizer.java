@@ -186,7 +186,9 @@ final class RuleAuthorizer implements Authorizer {
     connection.chargeTo(worker);
     principal = worker;
     share = access.seat(worker).orElse(null);
-    return share == null ? Optional.empty() : Optional.of(new TunnelAuthorizer(this));
+    return share == null
+        ? Optional.empty()
+        : Optional.of(new TunnelAuthorizer(this, access.passForForwarded(worker, connection)));
   }
 
   Optional<Problem> checkTunnelled(Request.Call call) {
@@ -277,6 +279,10 @@ final class RuleAuthorizer implements Authorizer {
         || !share.calls.spend(cheap ? CHEAP_CALL_POINTS : DEAR_CALL_POINTS, access.nanos())) {
       return defer(principal + " is making too many calls");
     }
+    return needFor(operation);
+  }
+
+  private Optional<Problem> needFor(Operation operation) {
     return switch (operation) {
       case Operation.FetchMap it ->
           rules.allowsSeeing(principal, it.topic()) ? ALLOWED : mayNot("use topic " + it.topic());
@@ -311,11 +317,16 @@ final class RuleAuthorizer implements Authorizer {
               .or(
                   () ->
                       needQuota(
-                          it.lane(), it.records().stream().mapToInt(each -> each.length).sum()));
+                          access.metadata().lineage().lane(it.lane()).map(LaneInfo::topic),
+                          it.records().stream().mapToInt(each -> each.length).sum()));
       case Operation.SetRole it -> need(Action.ADMINISTER, it.topic());
       case Operation.FollowGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.WriteStandby it ->
-          need(Action.ADMINISTER, it.topic()).or(() -> needQuota(it.lane(), it.bytes()));
+          need(Action.ADMINISTER, it.topic())
+              .or(
+                  () ->
+                      needQuota(
+                          access.metadata().topic(it.topic()).map(TopicInfo::id), it.bytes()));
       case Operation.OnLog it ->
           access
               .metadata()
@@ -334,8 +345,9 @@ final class RuleAuthorizer implements Authorizer {
     };
   }
 
-  private Optional<Problem> needQuota(long lane, int bytes) {
-    int topic = access.metadata().lineage().lane(lane).map(LaneInfo::topic).orElse(0);
+  private Optional<Problem> needQuota(Optional<Integer> storedIn, int bytes) {
+    // What stores nothing, such as a group's progress, may let retention make room.
+    int topic = storedIn.filter(_ -> bytes > 0).orElse(0);
     return access
         .quotas()
         .objection(principal, access.quotas().allowanceOf(principal), topic, bytes);
@@ -416,11 +428,23 @@ final class RuleAuthorizer implements Authorizer {
     return switch (result) {
       case Result.Cluster(ClusterView view) when !rules.allowsSeeing(principal, Rules.ALL) ->
           new Result.Cluster(view.only(topic -> rules.allowsSeeing(principal, topic.name())));
-      case Result.Report(NodeReport report)
-          when !rules.allows(principal, Action.OBSERVE, Rules.ALL) ->
-          new Result.Report(report.only(access.metadata().view().only(this::administers)));
+      case Result.Report(NodeReport report) -> new Result.Report(censor(report));
       default -> result;
     };
+  }
+
+  private NodeReport censor(NodeReport report) {
+    NodeReport seen =
+        rules.allows(principal, Action.OBSERVE, Rules.ALL)
+            ? report
+            : report.only(access.metadata().view().only(this::administers));
+    return seen.withErrorsOnlyIn(this::maySeeValuesOf);
+  }
+
+  /** A node asks for its console, which any observer may see. */
+  private boolean maySeeValuesOf(int topic) {
+    String name = access.metadata().topic(topic).map(TopicInfo::name).orElse(Rules.ALL);
+    return !Identities.isNode(principal) && rules.allows(principal, Action.CONSUME, name);
   }
 
   private boolean administers(TopicInfo topic) {

@@ -7,19 +7,23 @@ import dev.braid.protocol.wire.Result;
 import java.util.Optional;
 
 /**
- * The far end of a tunnel. The near node checks its requests, but it takes a seat here too, and its
- * calls are held to this node's rules as well.
+ * The far end of a tunnel. The near node checks its requests, but it takes a seat here too, and
+ * they are held to this node's rules as well.
  */
 final class TunnelAuthorizer implements Authorizer {
   private final RuleAuthorizer seated;
+  private final Authorizer forwarded;
 
-  TunnelAuthorizer(RuleAuthorizer seated) {
+  TunnelAuthorizer(RuleAuthorizer seated, Authorizer forwarded) {
+    this.forwarded = forwarded;
     this.seated = seated;
   }
 
   @Override
   public Optional<Problem> check(Request request) {
-    return request instanceof Request.Call call ? seated.checkTunnelled(call) : Optional.empty();
+    return request instanceof Request.Call call
+        ? seated.checkTunnelled(call)
+        : forwarded.check(request);
   }
 
   @Override

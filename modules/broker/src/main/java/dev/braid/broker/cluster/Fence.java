@@ -86,7 +86,7 @@ public final class Fence {
     return clusterId != 0 && clusterId() != 0 && clusterId != clusterId();
   }
 
-  PeerMessage.Introduce introduce(NodeInfo self) {
+  PeerMessage.Introduce introduce(NodeInfo self, long heapBytes) {
     long former = formerIncarnation == metadata.incarnationOf(self.id()) ? formerIncarnation : 0;
     return new PeerMessage.Introduce(
         self,
@@ -94,7 +94,8 @@ public final class Fence {
         incarnation,
         former,
         metadata.fenceVersion(),
-        withholds ? History.Point.START : metadata.point());
+        withholds ? History.Point.START : metadata.point(),
+        heapBytes);
   }
 
   /**

@@ -21,6 +21,9 @@ final class PeerLine implements Connection.Listener {
 
     PeerMessage.Introduce introduction();
 
+    /** As an introduction would now give it. */
+    long heapBytes();
+
     PeerMessage clockReadingFor(int node);
 
     void onSeedAnswered(Address seed, Reply.Welcome welcome);
@@ -161,7 +164,7 @@ final class PeerLine implements Connection.Listener {
       dial();
     }
     if (connection != null && connection.isWritable()) {
-      if (fence.isOutdated(introducedAs)) {
+      if (fence.isOutdated(introducedAs) || introducedAs.heapBytes() != owner.heapBytes()) {
         introduce();
       }
       sendClockIfDue(now);

@@ -5,6 +5,7 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.Arrears;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.lead.Trace;
 import dev.braid.protocol.model.GroupInfo;
@@ -489,5 +490,10 @@ public final class DeliveryManager {
 
   public List<NodeReport.OfCursor> report(Lane lane) {
     return deliveriesOf(lane.id()).stream().map(LaneDelivery::report).toList();
+  }
+
+  /** Of a group that has a cursor in the lane. */
+  public Arrears arrearsOf(Lane lane, GroupInfo group) {
+    return deliveryOf(lane.id(), group.id()).arrears();
   }
 }

@@ -397,7 +397,7 @@ final class Failures {
           if (sender.nextOffset() == failure.offset()) {
             failing.removeIf(it -> it.failure.id().equals(failure.id()));
             context.mark(mark);
-            groupLane.audit(deed + " " + failure);
+            groupLane.audit(deed + " " + failure.withoutText());
             done.accept(new Result.Done());
           } else {
             done.accept(notStuck(failure.id()));

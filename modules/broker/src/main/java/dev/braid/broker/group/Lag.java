@@ -1,5 +1,8 @@
 package dev.braid.broker.group;
 
+import dev.braid.broker.lane.Cursor;
+import dev.braid.broker.lane.Slice;
+import dev.braid.broker.lead.Arrears;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.storage.RangeCount;
 import dev.braid.protocol.model.Era;
@@ -142,6 +145,25 @@ final class Lag {
       lag += parked.state() == ParkedSubKey.State.PARKED ? 0 : parked.letters() - parked.replayed();
     }
     return Math.round(lag);
+  }
+
+  /** By what is committed. A held slice counts only once a message has been found in it. */
+  Arrears arrears(Arrears.Cause cause) {
+    Cursor cursor = groupLane.cursor();
+    long offset =
+        cursor.slices().stream()
+            .filter(it -> !cursor.isHeld(it.range()))
+            .mapToLong(Slice::offset)
+            .min()
+            .orElse(groupLane.lane.end());
+    long heldAt = Long.MAX_VALUE;
+    for (SliceSender sender : slices.senders()) {
+      if (sender instanceof HeldSender held && held.empty.endAtAMessage()) {
+        offset = Math.min(offset, held.empty.end());
+        heldAt = Math.min(heldAt, held.empty.foundUptimeMillis());
+      }
+    }
+    return new Arrears(offset, heldAt, cause);
   }
 
   /** How long the oldest has been owed. A dead letter is owed from its release. */

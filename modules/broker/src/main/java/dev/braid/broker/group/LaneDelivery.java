@@ -6,6 +6,7 @@ import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Slice;
+import dev.braid.broker.lead.Arrears;
 import dev.braid.broker.lead.Cuts;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.Backoff;
@@ -425,6 +426,32 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
           .proposals()
           .hurry(amendment.command().apply(reslice), _ -> amendment.committed().run());
     }
+  }
+
+  Arrears arrears() {
+    return lag.arrears(causeOfLag());
+  }
+
+  private Arrears.Cause causeOfLag() {
+    if (lane.role() == TopicRole.STANDBY) {
+      return Arrears.Cause.GROUP;
+    } else if (!started && !context.metadata().mayStart(group)) {
+      return Arrears.Cause.CLUSTER;
+    } else if (!members().isLive()) {
+      return Arrears.Cause.GROUP;
+    } else if (!isReleased() && !hasInheritedInPart()) {
+      return Arrears.Cause.PARENTS;
+    } else if (failures.isAnyStuck()) {
+      boolean holdsChildren =
+          lane.isSealed()
+              && !cursor().passed()
+              && senders.stream().anyMatch(it -> it instanceof ReplaySender && attemptsOf(it) > 0);
+      return holdsChildren ? Arrears.Cause.FAILING_REPLAY : Arrears.Cause.GROUP;
+    }
+    return senders.stream()
+            .anyMatch(it -> it instanceof ReplaySender replay && replay.awaitsLetters())
+        ? Arrears.Cause.CLUSTER
+        : Arrears.Cause.GROUP;
   }
 
   NodeReport.OfCursor report() {

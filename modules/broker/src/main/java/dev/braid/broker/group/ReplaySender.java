@@ -5,15 +5,12 @@ import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lane.Slice;
 import dev.braid.broker.lead.LeaderContext;
-import dev.braid.broker.storage.PageRequest;
-import dev.braid.broker.storage.Pages;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The sender of a slice that replays a released sub-key's dead letters, one page at a time.
@@ -24,11 +21,10 @@ import java.util.Optional;
 final class ReplaySender extends SliceSender {
   private static final long RESEND_NANOS = Clock.SECOND;
 
-  private static final long SCAN_NANOS = Clock.SECOND;
-
   private final LeaderContext context;
   private final long parkedId;
   private final DeadLetterReader reader;
+  private final EmptyOffsets empty;
   private long replayed;
   private long received;
 
@@ -37,7 +33,6 @@ final class ReplaySender extends SliceSender {
 
   private Client sentTo;
   private long sentAt;
-  private long scanAt;
 
   ReplaySender(
       LeaderContext context,
@@ -52,6 +47,7 @@ final class ReplaySender extends SliceSender {
     this.parkedId = parked.id();
     this.reader = new DeadLetterReader(context, groupLane, topics);
     this.replayed = parked.replayed();
+    this.empty = new EmptyOffsets(context, groupLane, range, handled);
   }
 
   ParkedSubKey parked() {
@@ -105,7 +101,8 @@ final class ReplaySender extends SliceSender {
     }
     ParkedSubKey parked = parked();
     if (replayed < parked.letters() && delivery.isReleased()) {
-      passEmptyOffsets();
+      empty.scan();
+      handled = empty.end();
     }
     page = page != null && replayed < page.to() ? page : null;
     if (isComplete(parked)) {
@@ -127,37 +124,11 @@ final class ReplaySender extends SliceSender {
     }
   }
 
-  /** Or the group would seem to be owed all of the lane since, and be stopped for its lag. */
-  private void passEmptyOffsets() {
-    long end = groupLane.lane.end();
-    if (context.nanos() >= scanAt && handled < end && hasLagLimit()) {
-      scanAt = Long.MAX_VALUE;
-      groupLane.reader.read(
-          groupLane.lane,
-          PageRequest.onePage(groupLane.lane.id(), range, handled, end, groupLane.sinceMillis),
-          pages -> onScanned(pages.found().map(Pages::first), end));
-    }
-  }
-
-  private boolean hasLagLimit() {
-    return context
-        .lanes()
-        .catalog()
-        .group(groupLane.group.id())
-        .filter(it -> it.hold().isLimited())
-        .isPresent();
-  }
-
-  private void onScanned(Optional<Page> found, long end) {
-    scanAt = context.nanos() + SCAN_NANOS;
-    if (found.isEmpty() || context.isOver() || !isActive()) {
-      return;
-    }
-    List<DeadLetterRecord.Item> live = DeadLetterRecord.itemsOf(found.get());
-    handled = live.isEmpty() ? found.get().to() : live.getFirst().offset();
-    if (live.isEmpty() && handled < end) {
-      scanAt = context.nanos();
-    }
+  /**
+   * Whether its next dead letter has yet to be stored in the dead-letter topic, or read from it.
+   */
+  boolean awaitsLetters() {
+    return isActive() && page == null && delivery.attemptsOf(this) == 0;
   }
 
   /** Whether every message of the sub-key below the slice's offset has been replayed. */

@@ -26,19 +26,23 @@ public final class NameQuota {
   boolean admits(Append numbered) {
     int owner = numbered.numbering.owner();
 
-    return isWithin(owner, 1)
+    return isWithin(table.bytesOf(owner), 0, 1)
         || (table.knows(numbered.topic, numbered.producer)
             && (isBelowCeiling(owner) || numbered.numbering.floor() == numbered.counter()));
   }
 
   public boolean isBelowCeiling(int owner) {
-    return isWithin(owner, CEILING);
+    return isBelowCeiling(table.bytesOf(owner), 0);
+  }
+
+  /** For one who holds so many of the table's bytes, and would add more. */
+  boolean isBelowCeiling(long own, long more) {
+    return isWithin(own, more, CEILING);
   }
 
   /** What others hold counts as a part of the ceiling, so one that is there shuts nobody out. */
-  private boolean isWithin(int owner, int multiple) {
-    long own = table.bytesOf(owner);
+  private boolean isWithin(long own, long more, int multiple) {
     long left = (CEILING * roomBytes.getAsLong() - (table.bytes() - own)) * multiple / CEILING;
-    return own < BYTES_PER_FREE_BYTE * (left - own);
+    return own + more < BYTES_PER_FREE_BYTE * (left - own - more);
   }
 }

@@ -26,11 +26,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongBiFunction;
 
 /** Admits a mirror's writes to a standby, counts them as heat, and tells a mirror of lanes. */
 public final class StandbyIntake {
   private static final long QUEUED_BYTES = 4 << 20;
+
+  /** What a queued write takes beside its records. */
+  private static final int WRITE_BYTES = 128;
+
   private static final int PRODUCERS_PER_PAGE = 8_192;
   private static final int PAGE_BYTES = 512 << 10;
 
@@ -45,6 +50,9 @@ public final class StandbyIntake {
   private final Runnable onOffered;
   private final Map<Long, ArrayDeque<ByteSlice>> unmetered = new TreeMap<>();
   private long queuedBytes;
+
+  /** What the queued copies will add to the table of watermarks. */
+  private long queuedGrowth;
 
   public StandbyIntake(LeaderContext context, Intake intake, Meters meters, Runnable onOffered) {
     this.context = context;
@@ -87,7 +95,19 @@ public final class StandbyIntake {
       done.accept(refusal.get());
       return;
     }
-    queuedBytes += bytes;
+    TopicInfo topic = StandbyLanes.find(context.lanes(), request.topic()).orElseThrow();
+    long growth = growthBy(request, topic);
+    if (growth > 0
+        && !nameQuota.isBelowCeiling(
+            heldByOwnerOf(topic, table::mirrorBytesIn), queuedGrowth + growth)) {
+      done.accept(
+          Imports.unavailable(
+              "log " + context.log() + " has no room to follow more of the source's lanes"));
+      return;
+    }
+    long weight = bytes + (long) WRITE_BYTES * request.writes().size();
+    queuedBytes += weight;
+    queuedGrowth += growth;
     for (StandbyWrite write : request.writes()) {
       if (write instanceof StandbyWrite.Copy copy) {
         quotas.onAdmitted(context.lanes().get(copy.lane()), copy.bytes());
@@ -99,9 +119,31 @@ public final class StandbyIntake {
         .hurry(
             new Command.WriteStandby(request.topic(), request.writes()),
             outcome -> {
-              queuedBytes -= bytes;
+              queuedBytes -= weight;
+              queuedGrowth -= growth;
               done.accept(resultOf(StandbyLanes.Outcome.values()[(int) outcome]));
             });
+  }
+
+  private long growthBy(Operation.WriteStandby request, TopicInfo topic) {
+    return request.writes().stream()
+        .mapToLong(
+            it ->
+                it instanceof StandbyWrite.Copy copy
+                    ? StandbyLanes.growthBy(context.lanes(), topic.id(), copy)
+                    : 0)
+        .sum();
+  }
+
+  /** A mirror chooses its rows' keys and owners, so they count for whoever owns its topic. */
+  private long heldByOwnerOf(TopicInfo topic, IntToLongFunction bytesIn) {
+    return context.lanes().catalog().topics().stream()
+        .filter(
+            it ->
+                it.owner().equals(topic.owner())
+                    && (it.role() == TopicRole.STANDBY || !it.owner().isEmpty()))
+        .mapToLong(it -> bytesIn.applyAsLong(it.id()))
+        .sum();
   }
 
   private static Result resultOf(StandbyLanes.Outcome outcome) {
@@ -162,14 +204,16 @@ public final class StandbyIntake {
             ? null
             : Imports.invalid("the slices do not cover lane " + lane.id());
       }
-      case StandbyWrite.Numbers it -> refusalOf(new WatermarkTable.Page(topic.id(), it.rows(), 0));
+      case StandbyWrite.Numbers it ->
+          refusalOf(new WatermarkTable.Page(topic.id(), it.rows(), 0), topic);
       case StandbyWrite.Retired _, StandbyWrite.Followed _ -> null;
     };
   }
 
-  private Result refusalOf(WatermarkTable.Page page) {
+  private Result refusalOf(WatermarkTable.Page page, TopicInfo topic) {
+    boolean isFull = !nameQuota.isBelowCeiling(heldByOwnerOf(topic, table::bytesIn), 0);
     try {
-      return table.newsIn(page, owner -> !nameQuota.isBelowCeiling(owner)).length == 0
+      return table.newsIn(page, owner -> isFull || !nameQuota.isBelowCeiling(owner)).length == 0
           ? null
           : Imports.unavailable("log " + context.log() + " has too many named producers");
     } catch (MalformedException e) {

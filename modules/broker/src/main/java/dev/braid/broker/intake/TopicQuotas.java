@@ -83,12 +83,14 @@ final class TopicQuotas {
   private long recountAt;
   private long catalogVersion;
   private List<Usage> oldestFirst = List.of();
+  private HeapBudget heap;
   private int mostReplicas;
   private long laneBytes;
   private DeduplicationShares shares;
 
   TopicQuotas(LeaderContext context) {
     this.context = context;
+    this.heap = smallestHeap();
     this.shares = divideRoom();
   }
 
@@ -207,6 +209,7 @@ final class TopicQuotas {
       }
       countSiblings();
       byTopic.values().forEach(usage -> reviewBaseline(usage, context.replica().quorumBytes()));
+      heap = smallestHeap();
       mostReplicas = countMostReplicas();
       laneBytes = LaneCount.of(context.lanes().all()).heapBytes();
     }
@@ -240,7 +243,6 @@ final class TopicQuotas {
    * topics out.
    */
   private DeduplicationShares divideRoom() {
-    HeapBudget heap = context.node().settings().heap();
     return new DeduplicationShares(
         heap.deduplicationBytes(mostReplicas, laneBytes),
         heap.deduplicationBytes(mostReplicas - 1),
@@ -249,7 +251,19 @@ final class TopicQuotas {
   }
 
   long watermarkBytes() {
-    return context.node().settings().heap().watermarkBytes(mostReplicas);
+    return heap.watermarkBytes(mostReplicas);
+  }
+
+  /** Followers cannot refuse, so a log admits only what its smallest replica can hold. */
+  private HeapBudget smallestHeap() {
+    long least =
+        context.metadata().log(context.log()).stream()
+            .flatMap(log -> log.replicas().stream())
+            .mapToLong(replica -> context.node().peers().heapOf(replica.node()))
+            .filter(bytes -> bytes > 0)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return context.node().settings().heap().beside(least);
   }
 
   /** On any node of this log. Followers cannot refuse, and hold other logs' state too. */

@@ -38,8 +38,8 @@ public final class StandbyLanes {
     }
   }
 
-  /** The watermarks count towards no principal's limit. */
-  private static final int OWNER = 0;
+  /** Marks a mirror's rows. They count for their topic's owner, apart from its producers'. */
+  static final int OWNER = 0;
 
   private static final int MAX_SLICES = 1_024;
 
@@ -120,8 +120,7 @@ public final class StandbyLanes {
       }
     }
     CopiedLanes.add(fresh, lanes, lane, entry, frame);
-    var marks = List.of(new Watermarks.Mark(start, end, copy.to(), digestBefore(copy, copy.to())));
-    table.merge(topic, copy.source(), new Watermarks(OWNER, 0, 0, 0, start, end, 0, marks));
+    table.merge(topic, copy.source(), rowOf(copy));
     return Outcome.DONE;
   }
 
@@ -135,6 +134,23 @@ public final class StandbyLanes {
   /** What a mark keeps of a history stamp; or 0. */
   private static int digestBefore(StandbyWrite.Copy copy, long offset) {
     return Long.hashCode(HistoryStamps.at(copy.history(), offset - 1));
+  }
+
+  private static Watermarks rowOf(StandbyWrite.Copy copy) {
+    Range range = copy.range();
+    var marks =
+        List.of(
+            new Watermarks.Mark(
+                range.start(), range.end(), copy.to(), digestBefore(copy, copy.to())));
+    return new Watermarks(OWNER, 0, 0, 0, range.start(), range.end(), 0, marks);
+  }
+
+  /** How much more heap a sound copy would leave taken, if it were applied now. */
+  public static int growthBy(Lanes lanes, int topic, StandbyWrite.Copy copy) {
+    Watermarks known = lanes.namedProducers().table().get(topic, copy.source());
+    return known == null
+        ? rowOf(copy).heapBytes()
+        : Math.max(0, known.merge(rowOf(copy)).heapBytes() - known.heapBytes());
   }
 
   private void raise(StandbyWrite.Followed followed) {

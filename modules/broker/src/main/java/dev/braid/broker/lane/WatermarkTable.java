@@ -27,6 +27,8 @@ public final class WatermarkTable {
   private final Map<Integer, NavigableMap<Long, Watermarks>> topics = new TreeMap<>();
 
   private final Long2LongCounterMap bytesByOwner = new Long2LongCounterMap(0);
+  private final Long2LongCounterMap bytesByTopic = new Long2LongCounterMap(0);
+  private final Long2LongCounterMap mirrorBytesByTopic = new Long2LongCounterMap(0);
   private long bytes;
 
   /** Null if the producer is not remembered. */
@@ -50,7 +52,7 @@ public final class WatermarkTable {
     Watermarks known = get(topic, producer);
     Watermarks merged = known == null ? news : known.merge(news);
     topics.computeIfAbsent(topic, _ -> new TreeMap<>()).put(producer, merged);
-    count(merged.owner(), merged.heapBytes() - (known == null ? 0 : known.heapBytes()));
+    count(topic, merged.owner(), merged.heapBytes() - (known == null ? 0 : known.heapBytes()));
   }
 
   void merge(int topic, byte[] rows, long nowMillis) {
@@ -104,7 +106,7 @@ public final class WatermarkTable {
   void remove(int topic, long producer) {
     Watermarks row = get(topic, producer);
     if (row != null) {
-      count(row.owner(), -row.heapBytes());
+      count(topic, row.owner(), -row.heapBytes());
       of(topic).remove(producer);
       topics.remove(topic, Map.of());
     }
@@ -127,17 +129,21 @@ public final class WatermarkTable {
     for (var each = of(topic).values().iterator(); each.hasNext(); ) {
       Watermarks row = each.next();
       if (isOver.test(row)) {
-        count(row.owner(), -row.heapBytes());
+        count(topic, row.owner(), -row.heapBytes());
         each.remove();
       }
     }
     topics.remove(topic, Map.of());
   }
 
-  private void count(int owner, long more) {
+  private void count(int topic, int owner, long more) {
     if (more != 0) {
       bytes += more;
       bytesByOwner.getAndAdd(owner, more);
+      bytesByTopic.getAndAdd(topic, more);
+      if (owner == StandbyLanes.OWNER) {
+        mirrorBytesByTopic.getAndAdd(topic, more);
+      }
     }
   }
 
@@ -147,5 +153,14 @@ public final class WatermarkTable {
 
   public long bytesOf(int owner) {
     return bytesByOwner.get(owner);
+  }
+
+  public long bytesIn(int topic) {
+    return bytesByTopic.get(topic);
+  }
+
+  /** The part of those that says how far a mirror has copied. */
+  public long mirrorBytesIn(int topic) {
+    return mirrorBytesByTopic.get(topic);
   }
 }

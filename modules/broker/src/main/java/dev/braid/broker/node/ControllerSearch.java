@@ -63,7 +63,8 @@ final class ControllerSearch {
               heartbeat.incarnation(),
               0,
               0,
-              History.Point.START);
+              History.Point.START,
+              0);
       node.peers().sendToAll(holders, new PeerMessage.Moved(moved));
     }
   }

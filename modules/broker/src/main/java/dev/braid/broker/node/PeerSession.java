@@ -50,6 +50,7 @@ final class PeerSession implements Session.Stage {
   /** Null unless that node is relaying on this connection. */
   private RelayReceiver receiver;
 
+  private String relayingFor = "";
   private boolean warnedOfStranger;
 
   PeerSession(Session session, Request.Hello hello, int format) {
@@ -88,11 +89,13 @@ final class PeerSession implements Session.Stage {
       session.refuseCluster(theirClusterId);
       return;
     } else if (message instanceof PeerMessage.Relayed relayed) {
-      receiver = receiver != null ? receiver : dispatcher.newRelayReceiver(connection);
+      receiver =
+          receiver != null ? receiver : dispatcher.newRelayReceiver(relayingFor, peer, connection);
       receiver.onRelayed(relayed);
       return;
     } else if (message instanceof PeerMessage.RelayingFor(String principal)) {
       connection.chargeTo(principal);
+      relayingFor = principal;
       return;
     } else if (message instanceof PeerMessage.Tunnelled(String principal, int agreed)) {
       session.serveTunnelOf(principal, FrameCodec.requireSpoken(agreed));

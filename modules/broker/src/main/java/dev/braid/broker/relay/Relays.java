@@ -29,6 +29,11 @@ public final class Relays {
   /** A client that stays is asked again after this long. */
   private static final long ASK_TO_LEAVE_NANOS = 5 * Clock.SECOND;
 
+  /** Makes what takes the requests of one principal, which another node passes on to this one. */
+  public interface Handlers {
+    BiConsumer<Client, Request> of(String principal, int relay);
+  }
+
   /** One principal's senders, by node. */
   private record Senders(RelayTick tick, Int2ObjectHashMap<RelaySender> byNode) {}
 
@@ -42,7 +47,7 @@ public final class Relays {
   }
 
   private final NodeContext node;
-  private final BiConsumer<Client, Request> handler;
+  private final Handlers handlers;
   private final Crowding crowding = new Crowding();
   private final ForwardingRoom room;
 
@@ -51,9 +56,8 @@ public final class Relays {
 
   private final Long2ObjectHashMap<OwnClient> clients = new Long2ObjectHashMap<>();
 
-  /** {@code handler} takes the requests that other nodes pass on to this one. */
-  public Relays(NodeContext node, BiConsumer<Client, Request> handler) {
-    this.handler = handler;
+  public Relays(NodeContext node, Handlers handlers) {
+    this.handlers = handlers;
     this.node = node;
     this.room =
         new ForwardingRoom(() -> node.buffers().of(node.settings().heap().forwardingBytes()));
@@ -96,16 +100,18 @@ public final class Relays {
   }
 
   /** For a connection on which another node relays to this one. */
-  public RelayReceiver newReceiver(Connection connection) {
+  public RelayReceiver newReceiver(String principal, int from, Connection connection) {
     return newReceiver(
+        principal,
+        from,
         new RelayReceiver.Way(
             it -> connection.send(node.peers().encode(it)),
             connection::isWritable,
             connection::runInTurn));
   }
 
-  private RelayReceiver newReceiver(RelayReceiver.Way way) {
-    return new RelayReceiver(node.loop(), way, clients::size, handler);
+  private RelayReceiver newReceiver(String principal, int from, RelayReceiver.Way way) {
+    return new RelayReceiver(node.loop(), way, clients::size, handlers.of(principal, from));
   }
 
   /** Requests for this node, which are answered the same way; or answers to some of its own. */
@@ -116,7 +122,10 @@ public final class Relays {
               node.peers()
                   .send(
                       from, new PeerMessage.Detoured(detoured.principal(), detoured.outlet(), it));
-      newReceiver(new RelayReceiver.Way(answers, () -> node.peers().isOpenTo(from), Runnable::run))
+      newReceiver(
+              detoured.principal(),
+              from,
+              new RelayReceiver.Way(answers, () -> node.peers().isOpenTo(from), Runnable::run))
           .onRelayed(relayed);
     } else if (sendersOf(detoured.principal()).byNode.containsKey(from)) {
       sendersOf(detoured.principal()).byNode.get(from).onDetoured(detoured);

@@ -7,6 +7,8 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Strays;
 import dev.braid.broker.lane.Batch;
 import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lead.Arrears;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
@@ -15,6 +17,7 @@ import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Result;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -31,12 +34,15 @@ public final class Housekeeper {
   private long adopting;
 
   public Housekeeper(
-      LeaderContext context, Supplier<ClusterMetadata.Image> saved, Runnable onAdopted) {
+      LeaderContext context,
+      Supplier<ClusterMetadata.Image> saved,
+      BiFunction<Lane, GroupInfo, Arrears> arrears,
+      Runnable onAdopted) {
     this.saved = saved;
     this.context = context;
     this.expiry = new Expiry(context);
     this.retention = new Retention(context, expiry);
-    this.lagging = new LaggingGroups(context);
+    this.lagging = new LaggingGroups(context, expiry, arrears);
     this.repair = new LineageRepair(context, onAdopted);
     this.onAdopted = onAdopted;
   }

@@ -4,12 +4,16 @@ import dev.braid.broker.cluster.Change;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.broker.lane.Run;
+import dev.braid.broker.lead.Arrears;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.TopicSettings;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -28,13 +32,19 @@ final class LaggingGroups {
   private static final int REVIEWS = 5;
 
   private final LeaderContext context;
+  private final Expiry expiry;
+  private final BiFunction<Lane, GroupInfo, Arrears> arrears;
+  private final Waits waits = new Waits();
 
   /** What the last review found, and in how many reviews in a row. */
   private Map<Change, Integer> findings = Map.of();
 
   private long reviewedAt;
 
-  LaggingGroups(LeaderContext context) {
+  LaggingGroups(
+      LeaderContext context, Expiry expiry, BiFunction<Lane, GroupInfo, Arrears> arrears) {
+    this.expiry = expiry;
+    this.arrears = arrears;
     this.context = context;
   }
 
@@ -45,8 +55,10 @@ final class LaggingGroups {
     Map<Change, Integer> earlier = findings;
     reviewedAt = context.nanos();
     findings = new LinkedHashMap<>();
+    long now = context.clock().now().uptimeMillis();
+    waits.beginReview(now);
     for (GroupInfo group : context.lanes().catalog().groups()) {
-      if (group.hold().isLimited() && isOverLimit(group)) {
+      if (group.hold().isLimited() && isOverLimit(group, now)) {
         Change finding =
             new Change.GroupOverLimit(
                 context.log(),
@@ -72,27 +84,39 @@ final class LaggingGroups {
     return context.lanes().catalog().topic(group.topic()).orElseThrow().settings();
   }
 
-  /** Whether retention would drop a message that the group has been owed for too long. */
-  private boolean isOverLimit(GroupInfo group) {
+  /** Whether retention would drop a message that the group has left unread for too long. */
+  private boolean isOverLimit(GroupInfo group, long uptime) {
     Lanes lanes = context.lanes();
     List<Lane> read = lanes.all().stream().filter(it -> it.cursor(group.id()) != null).toList();
-    long uptime = context.clock().now().uptimeMillis();
     long now = read.stream().mapToLong(it -> it.agedUntil(uptime)).max().orElse(0);
     long owedBefore = now - group.hold().maxLagMillis();
-    if (lanes.adoptedUptimeMillis(group.id()) >= owedBefore) {
-      return false;
+    Map<Integer, Long> bytesFrom = new HashMap<>();
+    boolean isOver = false;
+    for (Lane lane : read) {
+      Arrears owed = arrears.apply(lane, group);
+      Optional<Run.Summary> run = lane.runOwedTo(group.id(), owed.offset());
+      long storedAt =
+          Math.min(owed.heldUptimeMillis(), run.map(Run.Summary::lastUptimeMillis).orElse(now));
+      long dueAt = waits.discount(lane.id(), group.id(), owed.isWaiting(), storedAt);
+      if (lanes.adoptedUptimeMillis(group.id()) >= owedBefore) {
+        continue;
+      } else if (owed.cause() == Arrears.Cause.FAILING_REPLAY) {
+        isOver |= expiry.isDoomed(lane) && lane.sealedUptimeMillis() < owedBefore;
+      }
+      if (run.isEmpty() || storedAt >= owedBefore) {
+        continue;
+      }
+      long bytesSince =
+          bytesFrom.computeIfAbsent(
+              run.get().segment(),
+              from -> read.stream().mapToLong(it -> it.index().bytesFrom(from)).sum());
+      if (expiry.isDoomed(lane) || settingsOf(group).isExceededBy(now - storedAt, bytesSince)) {
+        isOver |= dueAt < owedBefore && !owed.isWaiting();
+        if (owed.cause() == Arrears.Cause.PARENTS) {
+          expiry.clearParents(lane); // Their logs may be within the topic's size.
+        }
+      }
     }
-    List<Run.Summary> overdue =
-        read.stream()
-            .flatMap(lane -> lane.runOwedTo(group.id()).stream())
-            .filter(run -> run.lastUptimeMillis() < owedBefore)
-            .toList();
-    if (overdue.isEmpty()) {
-      return false;
-    }
-    long storedAt = overdue.stream().mapToLong(Run.Summary::lastUptimeMillis).min().orElseThrow();
-    int segment = overdue.stream().mapToInt(Run.Summary::segment).min().orElseThrow();
-    long bytesSince = read.stream().mapToLong(lane -> lane.index().bytesFrom(segment)).sum();
-    return settingsOf(group).isExceededBy(now - storedAt, bytesSince);
+    return isOver;
   }
 }

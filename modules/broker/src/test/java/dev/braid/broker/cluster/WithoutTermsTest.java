@@ -73,7 +73,7 @@ class WithoutTermsTest {
 
   private static PeerMessage.Introduce node(int id, ClusterMetadata metadata) {
     NodeInfo info = new NodeInfo(id, new Address("node" + id, 1), "", "m" + id);
-    return new PeerMessage.Introduce(info, 1, 1, 0, 0, metadata.point());
+    return new PeerMessage.Introduce(info, 1, 1, 0, 0, metadata.point(), 0);
   }
 
   private static PeerMessage.Update update(ClusterMetadata source, long since) {

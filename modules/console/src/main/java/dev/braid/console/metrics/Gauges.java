@@ -226,7 +226,7 @@ final class Gauges {
             .and("key", failure.subKey().key())
             .and("sub_key", failure.subKey().subKey())
             .and("offset", Long.toString(failure.offset()))
-            .and("exception", failure.error().split(":", 2)[0]);
+            .and("exception", Failure.kindOf(failure.error()));
     gauge("group.stuck.seconds", tags, stuck.millis() / 1e3, "How long a message has been stuck.");
   }
 

@@ -1,5 +1,8 @@
 package dev.braid.protocol.model;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /**
  * A message on which a worker's handler throws.
  *
@@ -16,7 +19,26 @@ public record Failure(
   /** The error of a call that has outlasted the handler timeout. */
   public static final String TIMEOUT = "timeout: the handler has not returned";
 
+  /** The name of an exception's class, in any client's language. A number is no part of one. */
+  private static final Pattern KIND =
+      Pattern.compile("(?![^:]*\\d{4})(?:[A-Za-z_][\\w.$]*(?=:)|[\\w.$]*(?:Exception|Error)$)");
+
   public Failure {
     error = error.length() > ERROR_CHARS ? error.substring(0, ERROR_CHARS) : error;
+  }
+
+  /** The class that an error begins with; or {@code error}, if it is only text. */
+  public static String kindOf(String error) {
+    Matcher kind = KIND.matcher(error);
+    return kind.lookingAt() ? kind.group() : "error";
+  }
+
+  /** For logs, and for those who may not consume: an error's text may quote a message. */
+  public static String withoutText(String error) {
+    return error.isEmpty() || error.equals(TIMEOUT) ? error : kindOf(error) + ": (text withheld)";
+  }
+
+  public Failure withoutText() {
+    return new Failure(offset, id, subKey, attempts, countedAttempts, withoutText(error));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -102,6 +103,24 @@ public record NodeReport(
         version);
   }
 
+  /** With the text of handlers' errors only in the topics that pass a test. */
+  public NodeReport withErrorsOnlyIn(IntPredicate topics) {
+    return new NodeReport(
+        node,
+        clusterId,
+        directoryVersion,
+        freeDiskBytes,
+        reservedDiskBytes,
+        clockSkewMillis,
+        replicas,
+        lanes.stream().map(it -> topics.test(it.topic()) ? it : it.withoutErrors()).toList(),
+        quotas,
+        workers,
+        counts,
+        notices,
+        version);
+  }
+
   public enum Role {
     /** Reading its disk. */
     RECOVERING,
@@ -145,7 +164,21 @@ public record NodeReport(
       double bytesPerSecond,
       double heat,
       List<HotKey> hotKeys,
-      List<OfCursor> cursors) {}
+      List<OfCursor> cursors) {
+    private OfLane withoutErrors() {
+      return new OfLane(
+          lane,
+          topic,
+          sealed,
+          startOffset,
+          endOffset,
+          messagesPerSecond,
+          bytesPerSecond,
+          heat,
+          hotKeys,
+          cursors.stream().map(OfCursor::withoutErrors).toList());
+    }
+  }
 
   /**
    * What a topic takes of one log.
@@ -175,7 +208,23 @@ public record NodeReport(
       List<Long> waitingFor,
       List<OfSlice> slices,
       List<OfStuck> stuck,
-      List<ParkedSubKey> parked) {}
+      List<ParkedSubKey> parked) {
+    private OfCursor withoutErrors() {
+      return new OfCursor(
+          group,
+          lagMessages,
+          lagMillis,
+          waitingFor,
+          slices,
+          stuck.stream()
+              .map(
+                  it ->
+                      new OfStuck(
+                          it.failure.withoutText(), it.replayed, it.worker, it.millis, it.passed))
+              .toList(),
+          parked.stream().map(it -> it.withError(Failure.withoutText(it.error()))).toList());
+    }
+  }
 
   /**
    * A message that its slice waits for, since the handler keeps throwing on it.

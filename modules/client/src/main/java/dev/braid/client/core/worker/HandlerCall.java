@@ -27,6 +27,9 @@ public final class HandlerCall {
   long beganAt;
   long timesOutAt;
 
+  /** Whether its caller will not ask for its messages again. */
+  boolean isCopied;
+
   HandlerCall() {}
 
   public int size() {

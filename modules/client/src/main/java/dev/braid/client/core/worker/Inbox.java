@@ -105,6 +105,14 @@ public final class Inbox {
     return scheduler.mayBegin();
   }
 
+  /**
+   * The caller has sent a call's messages elsewhere, and will not ask for them again. If it times
+   * out they are let go, since {@link #heldBytes} then stops counting them.
+   */
+  public synchronized void onCopied(HandlerCall call) {
+    call.isCopied = true;
+  }
+
   /** Whether a call that has waited for a thread may still be made. */
   public synchronized boolean isLeased(HandlerCall call) {
     long now = clock.nanos();

@@ -103,6 +103,13 @@ final class PageQueue {
     consumed = received;
   }
 
+  void discard() {
+    pages.clear();
+    reader = null;
+    queuedBytes = 0;
+    dropEarlyPages();
+  }
+
   void dropEarlyPages() {
     early.clear();
     earlyBytes = 0;

@@ -157,6 +157,7 @@ final class Scheduler {
     timer.onConcurrency(++running, now);
     call.state = HandlerCall.State.RUNNING;
     call.beganAt = now;
+    call.isCopied = false;
     call.timesOutAt = now + Math.min(limits.timeoutNanos(), Long.MAX_VALUE / 2);
     count(call, 1);
     return call;
@@ -287,6 +288,9 @@ final class Scheduler {
         moveTo(call, HandlerCall.State.TIMED_OUT);
         onTimeout.accept(call);
         call.messages.forEach(message -> message.slice.onTimedOut(message, now));
+        if (call.isCopied) {
+          call.messages.clear();
+        }
       } else if (age > slowNanos) {
         moveTo(call, HandlerCall.State.SLOW);
       }
@@ -319,6 +323,7 @@ final class Scheduler {
   /** The slice has been returned. */
   void forget(HeldSlice slice) {
     heldBytes -= slice.bytes();
+    slice.pages.discard(); // A call that has timed out may keep the slice for ever.
     runQueue.remove(slice);
     retries.forget(slice);
   }

@@ -97,6 +97,30 @@ class InboxTest {
     assertThat(inbox.begin().size() * leastHeapEach).isBetween(leastHeapEach * 10, 1L << 20);
   }
 
+  @Test
+  void aRemoteCallThatTimesOutKeepsItsPlaceAndNoMessage() {
+    deliverOneMessage();
+    HandlerCall hung = inbox.begin();
+    inbox.onCopied(hung);
+    pass(TIMEOUT_NANOS);
+
+    assertThat(inbox.heldBytes()).isZero();
+    assertThat(hung.messages).isEmpty();
+    assertThat(inbox.isStuck()).isTrue();
+    inbox.succeed(hung);
+    assertThat(inbox.isStuck()).isFalse();
+  }
+
+  @Test
+  void aCallThatTimesOutKeepsNoPageOfItsSlice() {
+    deliverOneMessage();
+    HandlerCall hung = inbox.begin();
+    deliver(1, Message.of("shop", "order", new byte[1_000]));
+    pass(TIMEOUT_NANOS);
+
+    assertThat(hung.messages.get(0).slice.pages.bytes()).isZero();
+  }
+
   private Inbox withBatchesOf(int messages) {
     return new Inbox(
         host,

@@ -1,0 +1,130 @@
+package dev.braid.sim.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.access.Rules;
+import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.model.TopicRole;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Reply;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Rights and quotas hold by whichever way a request comes. */
+class RightsTest {
+  private static final TopicSettings BY_HAND = TopicSettings.DEFAULT.withSplitting(false);
+
+  private final SimCluster cluster = SimCluster.start(3);
+
+  @Test
+  void aRelayWithOldRulesAdmitsNobodyToAnothersLog() {
+    cluster.world().runFor(10 * Clock.SECOND);
+    cluster.admin().createTopic("pay", 3, BY_HAND);
+    RawClient.enforce(cluster, "allow admin administer *", "allow shop produce pay");
+    List<SimProducer> producers =
+        Stream.generate(() -> cluster.producerOf("shop", "pay")).limit(9).toList();
+    LaneInfo lane = cluster.admin().laneOf("pay", "key", "");
+    SimNode leader = cluster.leaderOf(lane.log());
+    leader
+        .broker()
+        .enforce(Rules.parse(List.of("allow admin administer *", "allow shop observe pay")), 100);
+
+    List<Sent> sends = producers.stream().map(it -> it.send("key", "")).toList();
+    cluster.world().runFor(3 * Clock.SECOND);
+
+    assertThat(sends).noneMatch(Sent::isSaved);
+  }
+
+  @Test
+  void onlyThoseWhoMayConsumeSeeTheTextOfAnError() {
+    cluster.admin().createTopic("pay", 1, BY_HAND);
+    new Crew(cluster, cluster.group("pay", "ledger")).hire(1, Clock.MILLISECOND).throwOn(_ -> true);
+    cluster.producer("pay").send("key", "");
+    cluster.world().runFor(15 * Clock.SECOND);
+    SimNode leader = cluster.leaderOf(cluster.admin().laneOf("pay", "key", "").log());
+    RawClient.enforce(
+        cluster,
+        "allow watcher observe *",
+        "allow reader observe *",
+        "allow reader consume pay group *");
+
+    assertThat(errorsSeenBy("reader", leader))
+        .singleElement()
+        .asString()
+        .doesNotContain("withheld");
+    assertThat(errorsSeenBy("watcher", leader))
+        .singleElement()
+        .asString()
+        .matches("[\\w.$]+: \\(text withheld\\)");
+  }
+
+  private List<String> errorsSeenBy(String principal, SimNode node) {
+    List<String> errors = new ArrayList<>();
+    RawClient client = new RawClient(cluster, principal, node);
+    client.onReply =
+        reply -> {
+          if (reply instanceof Reply.Answer answer
+              && answer.result() instanceof Result.Report(NodeReport report)) {
+            report
+                .lanes()
+                .getFirst()
+                .cursors()
+                .getFirst()
+                .stuck()
+                .forEach(it -> errors.add(it.failure().error()));
+          }
+        };
+    client.greet().send(new Request.Call(1, new Operation.Inspect(), Optional.empty()));
+    cluster.world().runFor(100 * Clock.MILLISECOND);
+    return errors;
+  }
+
+  @Test
+  void aStandbysQuotaHoldsWhicheverLaneTheCallNames() {
+    String standby = TopicRole.STANDBY.nameOf("pay", 1);
+    RawClient.enforce(cluster, "allow admin administer *", "quota admin stored-bytes 10000");
+    cluster.admin().createTopic(standby, 1, BY_HAND);
+    LaneInfo lane = cluster.admin().openLanes(standby).getFirst();
+    cluster.world().runFor(2 * Clock.SECOND); // Until its log has the topic.
+    List<Result> results = new ArrayList<>();
+    for (long offset = 0; offset < 2; offset++) {
+      byte[] record =
+          Records.encode(new MessageId(1, offset), Message.of("key", "", new byte[20_000]));
+      var copy =
+          new StandbyWrite.Copy(
+              lane.id(),
+              1,
+              lane.range(),
+              offset,
+              offset + 1,
+              List.of(offset),
+              List.of(ByteSlice.of(record)));
+      cluster
+          .admin()
+          .start(
+              new Operation.WriteStandby(Ids.of(0, lane.log()), standby, List.of(copy)),
+              results::add);
+      cluster.world().runFor(5 * Clock.SECOND);
+    }
+
+    assertThat(results).containsOnlyOnce(new Result.Written());
+  }
+}
