@@ -1,24 +1,25 @@
 # mirror-has-no-way-round-a-cut
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Stop.** G5.4, H17.
-- **Trigger:** clients cannot reach one of the standby's three nodes, though its peers can.
-- **Effect:** after 70 s the standby has 0 or 1 of 1,000 messages. A producer and a worker go round the same cut. In one trial with only one of two copiers cut, lag rose to 17 s again and again.
-- **Runs:** 2 of 2. **Control** (no cut): 1,000.
-- **Cause:** the client's `BlockingAdmin.java:286-292` dials only the leader, for 2 s, so it never tunnels. `StandbyWriter.java:33` then keeps the lanes for 20 s.
-- **Fix:** fall back to the seeds, and remember the way round.
+Clients could not reach one of the standby's three nodes, though its peers could. After 70 s the standby had at most 1 of 1,000 messages.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+`BlockingAdmin.callLeader` dialled only the leader, so it never opened a tunnel.
 
 ## Fix
 
-None has been tried yet.
+After a call to a leader has failed, other nodes carry the next ones, for a minute or until one fails.
+
+## Cost
+
+While the cut lasts, copying to that leader waits 2 s in each minute.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/copies/mirror-has-no-way-round-a-cut).
+`StalledCopierIT`. [Its script](../../testing/repro/copies/mirror-has-no-way-round-a-cut) showed it on real processes.

@@ -1,6 +1,6 @@
 # pause-kills-a-sound-program
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -14,12 +14,16 @@ It was a lead of the findings in `groups`.
 
 ## Cause
 
-`AnswerWindow.overdue` counts time in which `consume` itself did not run.
+`AnswerWindow.overdue` counted time in which `consume` itself did not run.
 
 ## Fix
 
-None yet. Leave out any long gap between its polls, as `SliceLease.watch` does.
+It leaves out any long gap between its polls.
+
+## Cost
+
+On a starved machine a hung program is found later.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/edges/pause-kills-a-sound-program).
+`AnswerWindowTest.aPauseOfThisProcessDoesNotCountAgainstTheProgram`. [Its script](../../testing/repro/edges/pause-kills-a-sound-program) showed it on real processes.

@@ -2,6 +2,7 @@ package dev.braid.view;
 
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
+import dev.braid.history.Span;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
@@ -253,6 +254,19 @@ public final class Snapshot {
     return view.logs().stream()
         .filter(log -> log.replicas().stream().anyMatch(replica -> replica.node() == node))
         .map(LogInfo::id)
+        .toList();
+  }
+
+  /** How far the leaders that answered say that a group has come, if it is of this cluster. */
+  public List<Span> passedBy(long clusterId, int group) {
+    return lanes.values().stream()
+        .filter(_ -> clusterId == view.clusterId())
+        .flatMap(
+            lane ->
+                lane.cursors().stream()
+                    .filter(it -> it.group() == group)
+                    .flatMap(it -> it.slices().stream())
+                    .map(it -> new Span(lane.lane(), it.range(), 0, it.offset())))
         .toList();
   }
 

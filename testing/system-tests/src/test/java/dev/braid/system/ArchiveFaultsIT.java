@@ -67,6 +67,7 @@ class ArchiveFaultsIT {
     sendAndArchive(2);
     stopCopiers();
     assertThat(release.shell("rm -r braid-archive && mv snapshot braid-archive").status()).isZero();
+    assertThat(release.fail(1, "archive status pay", "")).contains("offsets 1 to 1");
 
     send();
     for (int restart = 0; restart < 3; restart++) {

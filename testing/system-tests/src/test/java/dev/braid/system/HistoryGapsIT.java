@@ -2,14 +2,20 @@ package dev.braid.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.braid.archive.write.LateBatches;
+import dev.braid.client.BraidException;
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.SlicePages;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Problem;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -173,6 +179,18 @@ class HistoryGapsIT {
     assertThat(west.admin.cluster().groups())
         .singleElement()
         .matches(it -> it.hasDeadLettersIn(other));
+  }
+
+  @Test
+  void aCopierThatWakesWithARetiredLanesFirstBatchDropsIt() {
+    send("1");
+    var batch = List.of(new SlicePages(1, openLanes().getFirst().id(), Range.ALL, 0, 1, List.of()));
+    LateBatches.refuse(cluster.admin, batch);
+    splitAll();
+    retire();
+    assertThatThrownBy(() -> LateBatches.refuse(cluster.admin, batch))
+        .isInstanceOfSatisfying(
+            BraidException.class, it -> assertThat(it.code()).isEqualTo(Problem.Code.OVERTAKEN));
   }
 
   @Test

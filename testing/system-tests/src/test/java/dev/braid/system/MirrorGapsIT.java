@@ -8,6 +8,7 @@ import dev.braid.client.Worker;
 import dev.braid.history.CopyKind;
 import dev.braid.history.LiveLanes;
 import dev.braid.history.Query;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
@@ -99,6 +100,27 @@ class MirrorGapsIT {
     } finally {
       copier.destroyForcibly().onExit().join();
     }
+  }
+
+  @Test
+  @KnownBug(value = "promotion-skips-expired", failure = "the first offset that is left")
+  void aPromotionKeepsWhatANewGroupIsOwed() throws IOException {
+    east.admin.ensureGroup(
+        "pay", CopyKind.MIRROR.groupOf(1), GroupSettings.DEFAULT.withStrict(false));
+    send();
+    Process copier = startCopier();
+    try {
+      Wait.until(() -> assertThat(folder.resolve("copier")).content().contains("mirroring pay"));
+      awaitExpiry(west);
+      east.admin.ensureGroup("pay", "replay", GroupSettings.DEFAULT);
+      Wait.until(() -> assertThat(west.admin.cluster().groups()).isNotEmpty());
+    } finally {
+      copier.destroyForcibly().onExit().join();
+    }
+    release.succeed("mirror promote pay --force --seeds " + west.seeds(), "");
+    assertThat(laneAt(west).extent().start())
+        .as("the first offset that is left")
+        .isEqualTo(laneAt(east).extent().start());
   }
 
   /**

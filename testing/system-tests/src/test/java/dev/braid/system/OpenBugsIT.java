@@ -55,6 +55,10 @@ class OpenBugsIT {
       })
   @KnownBug(value = KnownBug.OF_EACH_CASE, failure = "1 show their bug")
   void braidIsRight(String bug) throws Exception {
+    assertRight(bug);
+  }
+
+  static void assertRight(String bug) throws Exception {
     Process run =
         new ProcessBuilder(SCRIPTS.resolve("run").toString(), ROOT.toString(), bug)
             .redirectErrorStream(true)

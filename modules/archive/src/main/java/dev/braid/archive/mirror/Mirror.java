@@ -1,5 +1,6 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.archive.write.LateBatches;
 import dev.braid.archive.write.Retries;
 import dev.braid.client.Braid;
 import dev.braid.client.BraidException;
@@ -85,7 +86,10 @@ public final class Mirror {
       if (batch.stream().anyMatch(it -> it.group() != pairing.copiers().id())) {
         throw Pairing.unpaired(pairing.standby());
       }
-      return () -> checked.copy(batch);
+      return () -> {
+        LateBatches.refuse(pairing.source().admin(), batch);
+        checked.copy(batch);
+      };
     };
   }
 }

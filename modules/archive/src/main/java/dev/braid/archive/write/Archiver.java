@@ -47,7 +47,8 @@ public final class Archiver {
     return switch (failure) {
       case StoreException _ -> true;
       case SendException it -> it.isRetriable() || it.outcome() == SendException.Outcome.UNKNOWN;
-      case BraidException it -> it.code() == Problem.Code.UNAVAILABLE;
+      case BraidException it ->
+          it.code() == Problem.Code.UNAVAILABLE || it.code() == Problem.Code.OVERTAKEN;
       default -> false;
     };
   }

@@ -109,6 +109,7 @@ final class Attempt implements AutoCloseable {
           send(Receipt.PACKED.pack(Receipt.ROLLED_BACK));
           throw Repeats.rolledBack(archive);
         }
+        LateBatches.refuse(admin, batch);
         manifests.expect(receipt.object());
         send(Receipt.PACKED.pack(receipt));
       };

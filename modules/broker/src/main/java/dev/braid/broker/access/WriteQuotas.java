@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -31,8 +32,13 @@ public final class WriteQuotas {
   /** After this, a node goes by what it sees itself, which errs towards taking a write. */
   private static final long TOTALS_LIFE_NANOS = 5 * Clock.SECOND;
 
+  /** An archive makes room only by sending receipts, so each node takes this much of those. */
+  private static final long RECEIPT_BYTES_OVER_QUOTA = 1 << 20;
+
+  private static final Pattern RECEIPTS = Pattern.compile(".+\\.archive-[0-9a-f]{8}");
+
   /** A principal with no room left, and whether a topic that it fills is its own. */
-  private record Full(String principal, boolean holds) {}
+  private record Full(String principal, boolean holds, boolean isOfReceipts) {}
 
   private final NodeContext node;
   private final AuditLog audit;
@@ -42,6 +48,10 @@ public final class WriteQuotas {
   private final Map<String, Allowance> allowances = new HashMap<>();
 
   private final Int2ObjectHashMap<List<Full>> fullByTopic = new Int2ObjectHashMap<>();
+
+  /** For each principal, since it became full. */
+  private final Map<String, Long> receiptBytes = new HashMap<>();
+
   private List<Tenant> full = List.of();
   private Rules rules = Rules.parse(List.of());
   private Map<String, Total> totals = Map.of();
@@ -66,7 +76,7 @@ public final class WriteQuotas {
   Optional<Problem> objection(String principal, Allowance allowance, int topic, int bytes) {
     if (!full.isEmpty()) {
       for (Full each : fullByTopic.computeIfAbsent(topic, this::fullIn)) {
-        if (each.holds || each.principal.equals(principal)) {
+        if ((each.holds || each.principal.equals(principal)) && !admitsOverQuota(each, bytes)) {
           return refuse(each.principal, Rules.STORED_BYTES);
         }
       }
@@ -74,6 +84,11 @@ public final class WriteQuotas {
     return !allowance.isLimited() || allowance.spend(bytes, node.nanos())
         ? Optional.empty()
         : refuse(principal, Rules.BYTES_PER_SECOND);
+  }
+
+  private boolean admitsOverQuota(Full topic, long bytes) {
+    return topic.isOfReceipts
+        && receiptBytes.merge(topic.principal, bytes, Long::sum) <= RECEIPT_BYTES_OVER_QUOTA;
   }
 
   private Optional<Problem> refuse(String principal, String resource) {
@@ -158,6 +173,7 @@ public final class WriteQuotas {
             .filter(it -> totalOf(it).storedBytes() >= rules.quota(it).storedBytes())
             .map(rules::tenant)
             .toList();
+    receiptBytes.keySet().retainAll(full.stream().map(Tenant::principal).toList());
   }
 
   private List<Full> fullIn(int id) {
@@ -166,7 +182,12 @@ public final class WriteQuotas {
             topic ->
                 full.stream()
                     .filter(it -> fills(it, topic))
-                    .map(it -> new Full(it.principal(), it.holds(topic))))
+                    .map(
+                        it ->
+                            new Full(
+                                it.principal(),
+                                it.holds(topic),
+                                RECEIPTS.matcher(topic.name()).matches())))
         .toList();
   }
 

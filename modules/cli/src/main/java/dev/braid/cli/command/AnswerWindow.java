@@ -18,12 +18,15 @@ final class AnswerWindow {
   /** The window grows by one with each answer that takes less than this, and otherwise shrinks. */
   private static final long QUICK_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long LONGEST_POLL_NANOS = Duration.ofMillis(200).toNanos();
+
   private record Sent(long at, SubKey subKey, CompletableFuture<Void> answer) {}
 
   private final SequencedMap<String, Sent> unanswered = new LinkedHashMap<>();
   private final Set<SubKey> subKeys = new HashSet<>();
   private int size = 1;
-  private long oldestSince;
+  private long oldestNanos;
+  private long polledAt = System.nanoTime();
   private boolean closed;
 
   /**
@@ -40,7 +43,6 @@ final class AnswerWindow {
       throw new IllegalStateException("the program has failed");
     }
     long now = System.nanoTime();
-    oldestSince = unanswered.isEmpty() ? now : oldestSince;
     Sent earlier = unanswered.putIfAbsent(id, new Sent(now, subKey, answer));
     subKeys.add(subKey);
     return earlier == null ? answer : earlier.answer;
@@ -58,7 +60,7 @@ final class AnswerWindow {
       return null;
     }
     long now = System.nanoTime();
-    oldestSince = id.equals(oldest()) ? now : oldestSince;
+    oldestNanos = id.equals(oldest()) ? 0 : oldestNanos;
     Sent sent = unanswered.remove(id);
     subKeys.remove(sent.subKey);
     size = Math.clamp(now - sent.at < QUICK_NANOS ? size + 1 : size - 1, 1, Sink.MOST_UNCOMMITTED);
@@ -66,11 +68,14 @@ final class AnswerWindow {
     return sent.answer;
   }
 
-  /** The time that a message spent behind others does not count against it. */
-  synchronized Optional<String> overdue(Duration limit) {
-    return !unanswered.isEmpty() && System.nanoTime() - oldestSince > limit.toNanos()
-        ? Optional.of(oldest())
-        : Optional.empty();
+  /**
+   * Called many times a second. The time that a message spent behind others does not count against
+   * it, and nor does a pause of this process, which the program may have shared.
+   */
+  synchronized Optional<String> overdue(Duration limit, long now) {
+    oldestNanos += unanswered.isEmpty() ? 0 : Math.min(now - polledAt, LONGEST_POLL_NANOS);
+    polledAt = now;
+    return oldestNanos > limit.toNanos() ? Optional.of(oldest()) : Optional.empty();
   }
 
   private String oldest() {
@@ -81,6 +86,7 @@ final class AnswerWindow {
   synchronized List<CompletableFuture<Void>> close() {
     List<CompletableFuture<Void>> answers = unanswered.values().stream().map(Sent::answer).toList();
     closed = true;
+    oldestNanos = 0;
     unanswered.clear();
     subKeys.clear();
     notifyAll();

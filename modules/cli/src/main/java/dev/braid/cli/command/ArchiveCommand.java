@@ -1,6 +1,7 @@
 package dev.braid.cli.command;
 
 import dev.braid.archive.format.Archive;
+import dev.braid.archive.format.ArchiveException;
 import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.TopicState;
 import dev.braid.archive.restore.ArchiveExpiry;
@@ -8,12 +9,17 @@ import dev.braid.archive.write.Archiver;
 import dev.braid.client.Braid;
 import dev.braid.history.ArchiveNames;
 import dev.braid.history.CopyKind;
+import dev.braid.history.Offsets;
+import dev.braid.history.Span;
 import dev.braid.view.CopyLag;
+import dev.braid.view.Snapshot;
 import dev.braid.view.Units;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,6 +30,9 @@ import picocli.CommandLine.Parameters;
     description = "Keeps a topic's history in a bucket or a folder, and restores it.",
     subcommands = ArchiveRestoreCommand.class)
 final class ArchiveCommand {
+  /** A copier of a5a6928b reports its progress just before the manifest is written. */
+  private static final Duration MANIFEST_WAIT = Duration.ofSeconds(3);
+
   /**
    * An archive's state.
    *
@@ -94,8 +103,29 @@ final class ArchiveCommand {
     cluster.print(status, text);
   }
 
+  /** Its lag is its group's, which says nothing of an old copy. */
+  private static void requireWhole(Archive archive, List<Span> passed) {
+    if (!Offsets.of(archive.newest().archived()).ahead(passed).isEmpty()) {
+      LockSupport.parkNanos(MANIFEST_WAIT.toNanos());
+      List<Span> lacking = Offsets.of(archive.newest().archived()).ahead(passed);
+      if (!lacking.isEmpty()) {
+        throw new ArchiveException(
+            archive
+                + " lacks "
+                + lacking.getFirst()
+                + ", which its copiers have passed. It is an old copy, or its newest manifests are"
+                + " missing");
+      }
+    }
+  }
+
   private static Status statusOf(Archive archive, Optional<ClusterOptions> cluster) {
+    Optional<Snapshot> snapshot = cluster.map(ClusterOptions::snapshot);
     Manifest newest = archive.newest();
+    Manifest.Start start = newest.start();
+    snapshot.ifPresent(
+        it ->
+            requireWhole(archive, it.passedBy(start.identity().clusterId(), start.copiersGroup())));
     Archive.Expired expired = archive.expired();
     String name = ArchiveNames.of(archive.topic(), newest.start().identity().id()).group();
     long dropped = Math.max(newest.start().droppedMillis(), expired.newestMillis());
@@ -106,7 +136,7 @@ final class ArchiveCommand {
         newest.number(),
         Instant.ofEpochMilli(newest.timeMillis()).toString(),
         newest.topic().groups().stream().map(TopicState.Group::name).toList(),
-        cluster.map(ClusterOptions::snapshot).stream()
+        snapshot.stream()
             .flatMap(
                 now ->
                     now.topics(null).stream()

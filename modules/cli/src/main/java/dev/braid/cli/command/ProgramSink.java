@@ -112,7 +112,7 @@ final class ProgramSink implements Sink {
   @Override
   public Optional<String> failure() {
     window
-        .overdue(timeout)
+        .overdue(timeout, System.nanoTime())
         .ifPresent(
             id ->
                 fail(
