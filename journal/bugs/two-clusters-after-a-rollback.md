@@ -21,13 +21,13 @@ The controller once waited 10 s after any answer but its own cluster's. So old d
 
 Every voter of the controller now dials, so an election leaves no gap.
 
-Old disks that never held the controller are not dialled. So once most voters of a log have restarted, it serves only after a quorum read of the controller still lists its leader (`MembersCheck`). A replica that gets no answer declines the lead.
+Old disks that never held the controller are not dialled. So once most voters of a log on such nodes have restarted, it serves only after a quorum read of the controller still lists its leader (`MembersCheck`). A replica that gets no answer declines the lead.
 
 A second cluster that is found [copies its messages](../final-copy.md) to the later one, and then stops.
 
 ## What is left
 
-Old disks of a whole controller wait 500 ms, and then serve if no dial has come: the later cluster is down, frozen or cut off from them. They [cannot tell this from a power cut](../retired-controller.md#what-nothing-can-notice).
+Old disks of a log that shared a node with the controller wait 500 ms, and then serve if no dial has come: the later cluster is down, frozen or cut off from them. Those of a whole controller [cannot tell this from a power cut](../retired-controller.md#what-nothing-can-notice).
 The later cluster lacks what they acknowledge until it finds them, and for good if it never does. So empty a retired node's folder.
 
 A client that has seen the later history does not yet refuse the earlier one.
@@ -40,7 +40,8 @@ By reading, with no script:
 ## Cost
 
 Once three voters have left, each voter makes five dials a second to each of up to twelve addresses. For half a second after its restart, a node confirms no map, and as a leader takes no command or append.
-While the controller is down, a log waits if two of its voters restart together, or all three in turn. A vouch or `trust-disk` ends that wait. A log that is wholly on the controller's nodes has none.
+While the controller is down, a log waits if two of its voters restart together, or all three in turn. A vouch or `trust-disk` ends that wait. A log that shares a node with the controller has none.
+The wait was first built for those too. Writes then waited over 5 s in 4 seeds of 200 (1135, 1151, 1152 and 1158).
 
 ## Test
 

@@ -64,18 +64,18 @@ final class MembersCheck {
     return passed;
   }
 
-  /** The same old disks would answer for the controller. */
+  /** The {@link RetirementCheck} guards a log that shares a node with the controller. To wait there too broke promise 5 in 4 seeds of 200. */
   private boolean needsNone(List<ReplicaId> voters) {
-    return node.settings().log().trustDisk() || areOnTheController(node, voters);
+    return node.settings().log().trustDisk() || countOnTheController(node, voters) > 0;
   }
 
-  static boolean areOnTheController(NodeContext node, List<ReplicaId> replicas) {
+  static long countOnTheController(NodeContext node, List<ReplicaId> replicas) {
     List<Integer> controlling =
         node.metadata().log(Ids.CONTROLLER_LOG).stream()
             .flatMap(it -> it.voters().stream())
             .map(ReplicaId::node)
             .toList();
-    return replicas.stream().allMatch(it -> controlling.contains(it.node()));
+    return replicas.stream().filter(it -> controlling.contains(it.node())).count();
   }
 
   private void onRead(List<Epochs.Latest> asked) {
