@@ -121,13 +121,17 @@ class CopiedHistoryTest {
     assertThat(cluster.readAll()).containsOnlyOnceElementsOf(rows);
   }
 
-  @Test
-  @KnownBug(value = "copied-history-repeats", failure = "ONCE: .* is also at", sometimes = true)
-  void soIsAReplayDuringTheCopy() {
+  @ParameterizedTest(name = "the copiers stall: {0}")
+  @ValueSource(booleans = {false, true})
+  void soIsAReplayDuringTheCopy(boolean stall) {
     SimOutbox outbox = cluster.outbox("orders", "payments");
     List<Sent> rows = goBackWithRowsOf(outbox);
     startTheOtherHistory();
     cluster.await("the copy has begun", () -> cluster.marks().containsKey("node.history_copied"));
+    if (stall) {
+      added.forEach(it -> it.machine().pause());
+      world.after(SECOND, () -> added.forEach(it -> it.machine().resume()));
+    }
 
     replay(outbox);
     world.runFor(15 * SECOND);
@@ -151,7 +155,7 @@ class CopiedHistoryTest {
   }
 
   @Test
-  @KnownBug(value = "copied-history-repeats", failure = "ONCE: .* is also at")
+  @KnownBug(value = "copied-history-repeats", failure = "ONCE: .* is also at", sometimes = true)
   void soIsARedirectedRetryThatCannotReachTheChildUntilTheCopyHasEnded() {
     SimProducer producer = cluster.producer("orders");
     producer.resendFor(100 * SECOND);

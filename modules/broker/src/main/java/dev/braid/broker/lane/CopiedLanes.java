@@ -51,6 +51,7 @@ final class CopiedLanes {
 
   void apply(Command.CopyWatermarks copy) {
     if (!lanes.isDeleted(copy.topic())) {
+      lanes.namedProducers().onCopying(copy.topic(), lanes.clock().uptimeMillis());
       lanes.namedProducers().table().merge(copy.topic(), copy.rows(), lanes.clock().uptimeMillis());
     }
   }

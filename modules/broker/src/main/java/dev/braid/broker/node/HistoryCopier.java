@@ -56,6 +56,7 @@ final class HistoryCopier {
   private static final long RETRIES_NANOS = Clock.SECOND;
 
   private static final int PRODUCERS_IN_A_PAGE = 64;
+  private static final long UNAWAITED = -1;
 
   enum State {
     COPYING,
@@ -85,6 +86,12 @@ final class HistoryCopier {
   /** The log may lack the lane's messages from that offset on; and surely does, if it is proven. */
   private record Rest(Lane lane, long from, boolean proven) {}
 
+  private record Hold(int log, int topic) {
+    PeerMessage.ToLeader question(long call) {
+      return new PeerMessage.CopyIn(log, call, new Command.CopyWatermarks(topic, new byte[0]));
+    }
+  }
+
   private final NodeContext node;
   private final ReplicaFolders.Name name;
   private final Target target;
@@ -96,6 +103,7 @@ final class HistoryCopier {
   private final Map<LaneInfo, Long> shared = new HashMap<>();
 
   private StoredLanes stored;
+  private List<LaneInfo> sources;
   private State state = State.COPYING;
   private long call;
   private Consumer<Result> onAnswer;
@@ -151,9 +159,39 @@ final class HistoryCopier {
       markAsCopied();
     } else if (rests.stream().anyMatch(this::provesFork)) {
       // From now on the log refuses a send that is in doubt, which no search could find in time.
-      commit(new Command.Forget(0), _ -> node.loop().schedule(RETRIES_NANOS, this::copyNext));
+      sources = rests.stream().map(it -> it.lane.info()).toList();
+      commit(new Command.Forget(0), _ -> holdReplays(new ArrayDeque<>(holds())));
+      renewHolds();
     } else {
       end(State.LEFT);
+    }
+  }
+
+  /** Each log in which a named producer could replay a record that is to be copied. */
+  private List<Hold> holds() {
+    return sources.stream()
+        .flatMap(
+            source ->
+                placesOfRepeats(source).stream()
+                    .map(it -> new Hold(Ids.logOf(it.lane()), source.topic())))
+        .distinct()
+        .toList();
+  }
+
+  private void holdReplays(ArrayDeque<Hold> unheld) {
+    Hold hold = unheld.poll();
+    if (hold == null) {
+      node.loop().schedule(RETRIES_NANOS, this::copyNext);
+    } else {
+      ask(hold::question, _ -> holdReplays(unheld));
+    }
+  }
+
+  /** A hold lapses, so that a copier which dies stops no producer. */
+  private void renewHolds() {
+    if (state == State.COPYING) {
+      holds().forEach(it -> target.send(it.question(UNAWAITED)));
+      node.loop().schedule(RETRY_NANOS, this::renewHolds);
     }
   }
 

@@ -64,7 +64,10 @@ final class MembersCheck {
     return passed;
   }
 
-  /** The {@link RetirementCheck} guards a log that shares a node with the controller. To wait there too broke promise 5 in 4 seeds of 200. */
+  /**
+   * The {@link RetirementCheck} guards a log that shares a node with the controller. To wait there
+   * too broke promise 5 in 4 seeds of 200.
+   */
   private boolean needsNone(List<ReplicaId> voters) {
     return node.settings().log().trustDisk() || countOnTheController(node, voters) > 0;
   }
