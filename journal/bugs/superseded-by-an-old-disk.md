@@ -14,7 +14,9 @@ X takes its [epoch](readmitted-disk.md) when it joins, and from then on may ackn
 
 ## Fix
 
-Nothing was built; this is an argument. No rule mends both cases of the test. Call the lost replica L, and the third T.
+A trial let a vouch waive the absent witness for a superseded disk. The marked case then passed, but `nobodyMayVouchForASupersededDisk` elected a leader that lacked acknowledged entries. It was dropped.
+
+By this argument, no rule mends both cases of the test. Call the lost replica L, and the third T.
 
 Y may count as intact only if X has acknowledged nothing, and with L gone only T can say so. So X would have to tell T before it first acknowledges to L; and, since either may be the one that is lost, tell L before it first acknowledges to T.
 To copy the log before taking an epoch is one such rule. But then X can acknowledge nothing once either is gone, and the case that works today, with T in sync, stops; for good, if X is a restored backup and there is no Y.
