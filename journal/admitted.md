@@ -16,3 +16,6 @@ Each limit that the bug pages, tests, journal or manual of a5a6928b admitted, an
 | promotion-skips-expired, standby-drops-what-a-group-is-owed | copies | open | [its page](bugs/promotion-skips-expired.md) |
 | copies-are-asynchronous, old-site-acknowledges-after-a-promotion, old-tail-is-not-appended | copies | not tried | They follow from copying asynchronously, which H6 and H15 promise |
 | copies-get-new-times, switch-dies-after-the-fence | copies | not tried | [The manual](../docs/second-site.md) states both |
+| undeclared-restore-skips | disks | fixed, in format 5 | `RolledBackClientsTest.soItIsIfEveryDiskGoesBackAndNoRestoreIsDeclared` |
+| copier-can-miss-a-rollback | disks | fixed, in format 5 | [copier-through-a-rollback](bugs/copier-through-a-rollback.md) |
+| mirror-misses-a-rollback | disks | fixed in format 5, for the 20-bit fingerprint | A standby also compares 32 bits of [the stamp](history-stamps.md). A forced promotion still asks the source nothing |

@@ -16,7 +16,7 @@ The worker still held its grants, and reported progress past the end of the lane
 
 A leader believes no progress beyond what it has sent, or what the lane held when it took the slice over. After one such claim it believes nothing more under that grant, and takes the slice back.
 
-A rollback of every replica is outside promise 1, and cannot always be noticed: the lane may outgrow the claim under one leader before the worker reaches the next, or a grant's ID may be given out again. So [a restore is declared](../declared-restore.md), and no node serves a client that ran before it.
+A rollback of every replica is outside promise 1, and without [stamps](../history-stamps.md) it cannot always be noticed: the lane may outgrow the claim under one leader before the worker reaches the next, or a grant's ID may be given out again. So [a restore is declared](../declared-restore.md), and no node serves a client that ran before it.
 
 ## Cost
 

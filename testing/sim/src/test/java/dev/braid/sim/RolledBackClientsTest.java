@@ -69,12 +69,15 @@ class RolledBackClientsTest {
   private void sleepThroughARollback(int failovers) {
     SimWorker worker = hire();
     save(10);
-    Rollback rollback = new Rollback(cluster);
+    sleepThrough(worker, failovers, new Rollback(cluster)::goBack);
+  }
+
+  private void sleepThrough(SimWorker worker, int failovers, Runnable goBack) {
     List<Sent> lost = save(20);
     cluster.await(Promise.SAVED, group::hasCaughtUp, group::debt);
     cluster.world().runFor(SECOND);
     worker.machine().pause();
-    rollback.goBack();
+    goBack.run();
     cluster.history().onRolledBack(lost);
     save(100);
     for (int i = 0; i < failovers; i++) {
@@ -83,6 +86,25 @@ class RolledBackClientsTest {
     worker.machine().resume();
 
     assertThatAllIsHandled();
+  }
+
+  @Test
+  void soItIsIfEveryDiskGoesBackAndNoRestoreIsDeclared() {
+    start(World.scripted(), Format.CURRENT);
+    SimWorker worker = hire();
+    save(10);
+    cluster.world().runFor(3 * SECOND);
+    var backups = cluster.nodes().stream().map(it -> it.machine().disk().backUp()).toList();
+    sleepThrough(
+        worker,
+        1,
+        () -> {
+          for (SimNode node : cluster.nodes()) {
+            node.machine().kill();
+            node.machine().disk().restore(backups.get(node.id() - 1));
+          }
+          cluster.nodes().forEach(SimNode::start);
+        });
   }
 
   @Test
