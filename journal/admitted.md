@@ -19,3 +19,4 @@ Each limit that the bug pages, tests, journal or manual of a5a6928b admitted, an
 | undeclared-restore-skips | disks | fixed, in format 5 | `RolledBackClientsTest.soItIsIfEveryDiskGoesBackAndNoRestoreIsDeclared` |
 | copier-can-miss-a-rollback | disks | fixed, in format 5 | [copier-through-a-rollback](bugs/copier-through-a-rollback.md) |
 | mirror-misses-a-rollback | disks | fixed in format 5, for the 20-bit fingerprint | A standby also compares 32 bits of [the stamp](history-stamps.md). A forced promotion still asks the source nothing |
+| grpc-client-joins-a-namesake | gateways | fixed | [Its page](bugs/grpc-client-joins-a-namesake.md) |

@@ -1,6 +1,6 @@
 # identity-encoding-refused
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -13,12 +13,14 @@
 - **Effect:** such a call ends at once with `UNIMPLEMENTED`.
 - **Control:** without the header, the stream opens.
 
-The cause and the proposed fix come from reading a5a6928b.
-
 ## Fix
 
-None has been tried yet.
+The registry holds `identity`, and nothing else.
+
+## Cost
+
+None.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/specs/identity-encoding-refused).
+`clients/test` runs "a call may say that it is not compressed". See also [its script](../../testing/repro/specs/identity-encoding-refused).

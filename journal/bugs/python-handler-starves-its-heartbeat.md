@@ -16,7 +16,7 @@ The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+None has been tried yet. The worker logs a warning when its interpreter has been blocked for over 2 s.
 
 ## Test
 

@@ -17,7 +17,7 @@ The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+In part. The clients double the 2 s only for a stream that has opened, or once every gateway has failed. Each frozen gateway in a row still costs over 2 s, since they are not dialled together.
 
 ## Test
 

@@ -4,7 +4,7 @@ import { execFileSync } from "node:child_process";
 import dns from "node:dns/promises";
 import { once } from "node:events";
 import { cpSync } from "node:fs";
-import { createServer as createHttp2Server, type ServerHttp2Stream } from "node:http2";
+import { connect as connectHttp2, createServer as createHttp2Server, type ServerHttp2Stream } from "node:http2";
 import { syncBuiltinESMExports } from "node:module";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { pipeline } from "node:stream/promises";
@@ -262,6 +262,15 @@ test("one gateway's denial is not believed", async (context) => {
   const both = new Cluster(`127.0.0.1:${(stale.address() as AddressInfo).port}, ${GATEWAY}`);
   await using producer = new Producer(both, newTopic("denied"));
   assert.equal((await producer.send(PAYMENT)).status, "stored");
+});
+
+test("a call may say that it is not compressed", async () => {
+  const session = connectHttp2(`http://${GATEWAY}`);
+  const route = { ":method": "POST", ":path": "/braid.v1.Braid/Produce" };
+  const call = session.request({ ...route, "content-type": "application/grpc", "grpc-encoding": "identity" });
+  const [headers] = await once(call, "response");
+  session.destroy();
+  assert.equal(headers["grpc-status"], undefined);
 });
 
 test("a certificate or a token names the principal", async () => {

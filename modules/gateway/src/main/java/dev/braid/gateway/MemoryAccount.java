@@ -1,5 +1,7 @@
 package dev.braid.gateway;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -17,6 +19,9 @@ public final class MemoryAccount {
   private final AtomicLong gatewayBytes;
   private final AtomicLong heldBytes = new AtomicLong();
 
+  /** How much of that is each group's pages. A group that holds none has no entry. */
+  private final Map<Integer, Long> pageBytesByGroup = new ConcurrentHashMap<>();
+
   MemoryAccount(LongSupplier gatewayLimit, AtomicLong gatewayBytes) {
     this.gatewayLimit = gatewayLimit;
     this.gatewayBytes = gatewayBytes;
@@ -30,6 +35,21 @@ public final class MemoryAccount {
   /** Whether there would still be room after charging this many bytes, which may be negative. */
   public boolean hasRoomFor(long bytes) {
     return heldBytes() + bytes < limitBytes();
+  }
+
+  /**
+   * Pages leave an eighth of the account, so that workers can join while others have a backlog. A
+   * group also leaves a quarter of what it holds, so that it cannot starve one that holds little.
+   */
+  public boolean hasRoomForPages(int group, long bytes) {
+    return hasRoomFor(bytes + limitBytes() / 8 + pageBytesByGroup.getOrDefault(group, 0L) / 4);
+  }
+
+  /** Counts bytes that are charged already as a group's pages. Negative to release. */
+  public void countPages(int group, long bytes) {
+    if (bytes != 0) {
+      pageBytesByGroup.merge(group, bytes, (held, more) -> held + more == 0 ? null : held + more);
+    }
   }
 
   /** Charges nothing, and returns false, if there is no room. */

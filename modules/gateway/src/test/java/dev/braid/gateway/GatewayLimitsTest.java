@@ -30,6 +30,20 @@ class GatewayLimitsTest {
   }
 
   @Test
+  void aGroupThatTakesAllItMayLeavesRoomForAnothersPages() {
+    MemoryAccount account = new GatewayMemory(() -> 12_000, meters).of("shop").workers();
+    while (account.hasRoomForPages(1, 100)) {
+      account.charge(100);
+      account.countPages(1, 100);
+    }
+    assertThat(account.hasRoomForPages(2, 1_000)).isTrue();
+
+    account.countPages(1, -account.heldBytes());
+    account.release(account.heldBytes());
+    assertThat(account.hasRoomForPages(1, 6_900)).isTrue();
+  }
+
+  @Test
   void acceptedSocketsHaveHalfOfTheFilesAndGiveThemBack() {
     EmbeddedChannel listener = new EmbeddedChannel(new SocketLimit(8, meters));
     List<EmbeddedChannel> sockets = Stream.generate(EmbeddedChannel::new).limit(5).toList();
