@@ -23,6 +23,7 @@ The bug stays open, since only [an export](../../docs/export.md#when-there-are-t
 
 - A topic that the cluster has forgotten. To create it is to believe that directory.
 - A lane that cannot be compared: retention has dropped the place where the histories part, or both have sealed its parent.
+- A log's last entry, if no replaced node knows that it was committed, and their directories are only behind.
 - Anything, if every voter of the controller went back past a restart. That is taken for a restore.
 - By reading, a node whose offer is refused for good, as when its directory is too large for one entry.
 

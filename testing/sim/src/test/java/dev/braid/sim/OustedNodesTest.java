@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
+import dev.braid.broker.WrongFolderException;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
@@ -57,7 +58,7 @@ class OustedNodesTest {
     mend.run();
     world.runFor(25 * SECOND);
 
-    assertThat(panics).hasSize(2).anyMatch(it -> it.getMessage().contains("has all its messages"));
+    assertThat(panics).hasSize(2).hasOnlyElementsOfType(WrongFolderException.class);
     assertThat(cluster.readAll()).containsExactlyInAnyOrderElementsOf(sends);
   }
 
