@@ -1,23 +1,25 @@
 # dead-letters-pass-the-quota
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Trigger:** a team's two topics are each other's dead-letter topics, and one sub-key is parked in both. It takes only the command line.
-- **Effect:** 3 MB that were sent became 226 and 359 MB in about a minute, and went on growing, under a quota of 4 MiB of stored bytes. 2 runs of 2.
-- **Control:** with no limit on attempts, 3 MB stay 3 MB.
-- **Cause:** a principal's quotas are checked only on its connection (`RuleAuthorizer.java:113`). Dead letters go straight to the intake (`DeadLetterTopics.java:134`). Only a cycle of one topic is refused (`Decisions.java:300`).
-- **Fix to try:** refuse longer cycles too, and hold new dead letters at the owner's quota, except for a release's.
+Two topics were each other's dead-letter topics. 3 MB grew to 359, under a quota of 4 MiB.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+Quotas were checked only on a principal's connections.
 
 ## Fix
 
-None has been tried yet.
+A node takes no dead letters for a topic whose owner stores twice its quota. At the quota itself they go on, since storing them lets retention trim their source.
+
+## Cost
+
+At twice the quota, a release or a sealed lane that needs new dead letters waits for room.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/operator/dead-letters-pass-the-quota).
+`RightsTest.deadLettersStopAtTwiceTheirOwnersQuota`.

@@ -1,22 +1,25 @@
 # refusals-go-unlogged
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Trigger:** at the HTTP port, a trace without `consume`, a look without `observe`, and a wrong token. At the Kafka port, a wrong token.
-- **Effect:** each is refused, and none leaves a line in the log: 4 kinds of 4, in 2 runs of 2. **Control:** at Braid's own port, all four are logged.
-- **Cause:** `HttpPort.java:101` and `KafkaSession.java:144` call no audit.
-- **Fix to try:** send them through `AuditLog.onRefused`, and `Gateway.auditStranger`.
+Refusals at the HTTP port, and wrong tokens at the Kafka port, left no line in the log.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+Neither port called the audit log.
 
 ## Fix
 
-None has been tried yet.
+Both do, under the usual limits on such lines.
+
+## Cost
+
+The HTTP port's lines name the principal, but not its address.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/operator/refusals-go-unlogged).
+`AccessTest.eachCallerSeesOnlyWhatTheRulesAllow`. Only `testing/repro/operator/refusals-go-unlogged` covers the Kafka port.

@@ -1,22 +1,25 @@
 # split-of-anothers-topic
 
-- Status: open
+- Status: fixed
 - Class: Crashes and holes
 - Found by: a tester of a5a6928b (a model)
 
 ## How it showed
 
-- **Trigger:** two principals administer `team-*`, each with a quota of 20 lanes. One creates a topic, and the other runs `lane split`.
-- **Effect:** 8 of 8 splits are allowed, and the topic has 72 lanes. 2 runs of 2. **Control:** the creator is refused at 16.
-- **Cause:** the split is judged by the caller's room, but its lanes count for the topic's owner (`LaneRoom.java:52`, `Tenant.java:99`).
-- **Fix to try:** judge it by the owner's room too.
+One principal split another's topic into 72 lanes, under quotas of 20.
 
-The cause and the proposed fix come from reading a5a6928b.
+## Cause
+
+The split went by the caller's room, but its lanes count for the owner.
 
 ## Fix
 
-None has been tried yet.
+It goes by the owner's room, unless the caller administers the whole cluster with no quota.
+
+## Cost
+
+None.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/operator/split-of-anothers-topic).
+`RightsTest.aSplitTakesTheRoomOfTheTopicsOwner`.

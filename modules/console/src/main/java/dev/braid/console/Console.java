@@ -68,7 +68,12 @@ public final class Console implements Site {
     return switch (request.path()) {
       case "/health" -> readiness.run().map(_ -> Response.text(200, "alive")).orElse(STUCK);
       case "/ready" -> readiness.run().map(Console::ready).orElse(STUCK);
-      default -> ifAllowed(node.mayObserve(callerOf(request)), () -> observe(request));
+      default ->
+          ifAllowed(
+              request,
+              "observe the whole cluster",
+              node.mayObserve(callerOf(request)),
+              () -> observe(request));
     };
   }
 
@@ -99,11 +104,17 @@ public final class Console implements Site {
     String from = request.parameterOrEmpty("from");
     String to = request.parameterOrEmpty("to");
     return ifAllowed(
+        request,
+        "consume topic " + topic,
         node.mayRead(callerOf(request), topic),
         () -> within(traces, () -> Response.json(api.trace(topic, key, subKey, from, to))));
   }
 
-  private static Response ifAllowed(Node.Admission admission, Supplier<Response> work) {
+  private Response ifAllowed(
+      Request request, String deed, Node.Admission admission, Supplier<Response> work) {
+    if (admission != Node.Admission.ALLOWED) {
+      node.onRefused(callerOf(request), deed);
+    }
     return switch (admission) {
       case ALLOWED -> work.get();
       case UNKNOWN -> Response.text(401, "give a certificate, or a token as bearer or password");

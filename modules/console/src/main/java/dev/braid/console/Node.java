@@ -25,6 +25,9 @@ public interface Node {
 
   Admission mayRead(Caller caller, String topic);
 
+  /** For the audit log: the caller has been told that it may not do this. */
+  default void onRefused(Caller caller, String deed) {}
+
   CompletableFuture<Boolean> isReady();
 
   CompletableFuture<Vitals> vitals();

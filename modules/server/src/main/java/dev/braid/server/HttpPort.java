@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,10 @@ final class HttpPort implements Node, AutoCloseable {
   private final Security security;
   private final Broker broker;
   private final Loop loop;
+
+  /** Bounds the refusals that wait for the loop. */
+  private final Semaphore unaudited = new Semaphore(256);
+
   private WebServer console;
   private Braid client;
   private boolean closed;
@@ -96,6 +101,22 @@ final class HttpPort implements Node, AutoCloseable {
   @Override
   public Admission mayRead(Caller caller, String topic) {
     return judge(caller, Action.CONSUME, topic);
+  }
+
+  @Override
+  public void onRefused(Caller caller, String deed) {
+    String principal = security.principalOf(caller.session(), caller.authorization()).orElse("");
+    String why =
+        principal.isEmpty()
+            ? "no certificate or token that a rule names"
+            : principal + " may not " + deed;
+    if (unaudited.tryAcquire()) {
+      loop.execute(
+          () -> {
+            unaudited.release();
+            broker.onDenied(principal, "a caller of the HTTP port", why);
+          });
+    }
   }
 
   private Admission judge(Caller caller, Action action, String topic) {

@@ -83,6 +83,12 @@ class AccessTest {
       assertThat(new Visitor(url.getPort(), Sockets.of(admin), "").get(TRACE)).contains("secret");
       assertThat(new Visitor(url.getPort(), SocketFactory.getDefault(), "").get("/health"))
           .doesNotContain("alive");
+      until(
+          () ->
+              assertThat(cluster.node(1).log())
+                  .content()
+                  .containsPattern("AUDIT: refused .* HTTP port: no certificate or token")
+                  .containsPattern("AUDIT: refused .* HTTP port: watcher may not observe"));
       assertThat(cluster.node(1).log()).content().doesNotContain(token);
     }
   }

@@ -4,6 +4,7 @@ import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.Problem;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -78,6 +79,11 @@ public final class AccessControl {
     return rules == null || principal.isEmpty()
         ? Authorizer.FREE
         : new ForwardedAuthorizer(this, principal, from);
+  }
+
+  /** Another port has denied a caller. The principal is empty unless it has proved its name. */
+  public void onDenied(String principal, String from, String why) {
+    audit.onRefused(principal, from, new Problem(Problem.Code.DENIED, why));
   }
 
   int nodeId() {

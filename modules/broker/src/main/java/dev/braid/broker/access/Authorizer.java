@@ -52,6 +52,11 @@ public interface Authorizer {
     return Tenant.UNLIMITED;
   }
 
+  /** Whose room the children of a lane would take. */
+  default Tenant tenantOver(long lane) {
+    return tenant();
+  }
+
   /** What replaces a node's pass when it carries a tunnel; empty if the principal has no seat. */
   default Optional<Authorizer> forTunnelOf(String principal) {
     return Optional.of(FREE);

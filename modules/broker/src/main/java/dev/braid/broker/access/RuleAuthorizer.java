@@ -182,6 +182,17 @@ final class RuleAuthorizer implements Authorizer {
   }
 
   @Override
+  public Tenant tenantOver(long lane) {
+    String owner = topicOf(lane).map(TopicInfo::owner).orElse("");
+    return owner.isEmpty() || tenant() == Tenant.UNLIMITED ? tenant() : rules.tenant(owner);
+  }
+
+  private Optional<TopicInfo> topicOf(long id) {
+    Optional<LaneInfo> lane = access.metadata().lineage().lane(id);
+    return lane.map(LaneInfo::topic).flatMap(access.metadata()::topic);
+  }
+
+  @Override
   public Optional<Authorizer> forTunnelOf(String worker) {
     connection.chargeTo(worker);
     principal = worker;
@@ -357,13 +368,7 @@ final class RuleAuthorizer implements Authorizer {
     if (rules.allows(principal, action, Rules.ALL)) {
       return ALLOWED;
     }
-    Optional<TopicInfo> topic =
-        access
-            .metadata()
-            .lineage()
-            .lane(lane)
-            .map(LaneInfo::topic)
-            .flatMap(access.metadata()::topic);
+    Optional<TopicInfo> topic = topicOf(lane);
     return topic.isPresent()
         ? needById(action, topic.get())
         : defer("this node knows of no lane " + lane);

@@ -42,6 +42,11 @@ final class TunnelAuthorizer implements Authorizer {
   }
 
   @Override
+  public Tenant tenantOver(long lane) {
+    return seated.tenantOver(lane);
+  }
+
+  @Override
   public void onClosed() {
     seated.onClosed();
   }

@@ -91,6 +91,21 @@ public final class WriteQuotas {
         && receiptBytes.merge(topic.principal, bytes, Long::sum) <= RECEIPT_BYTES_OVER_QUOTA;
   }
 
+  /**
+   * Whether dead letters for a topic must wait. They get as much again as its owner's quota, since
+   * storing them lets retention make room in their source.
+   */
+  public boolean holdsDeadLetters(int topic) {
+    for (Full each : fullIn(topic)) {
+      if (each.holds
+          && totalOf(each.principal).storedBytes() / 2
+              >= rules.quota(each.principal).storedBytes()) {
+        return refuse(each.principal, Rules.STORED_BYTES).isPresent();
+      }
+    }
+    return false;
+  }
+
   private Optional<Problem> refuse(String principal, String resource) {
     String why = principal + " is at its quota of " + resource;
     audit.onOverQuota(principal, why);

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class GroupLane {
   private static final Logger LOG = LoggerFactory.getLogger(GroupLane.class);
 
+  final EarlierAttempts attempts = new EarlierAttempts();
   final Lane lane;
   final GroupInfo group;
   final long sinceMillis;

@@ -87,7 +87,8 @@ final class Inheritance {
         .toList();
   }
 
-  private boolean areDeferred(Set<Long> parents) {
+  /** Whether all of these parents are finished, and wait only for room. */
+  boolean areDeferred(Set<Long> parents) {
     return deferred.keySet().containsAll(parents);
   }
 
@@ -99,12 +100,13 @@ final class Inheritance {
   }
 
   /**
-   * What to commit while other parents are unfinished, so that these sub-keys can be released. They
-   * keep their errors, so they may take only their parents' share of the room.
+   * What to commit while other parents are unfinished, so that these sub-keys can be released, and
+   * any that are parked later in the holds. They keep their errors, so they may take only their
+   * parents' share of the room.
    */
   Optional<Command.Release> proposeEarly(LaneInfo lane, int group, Set<Long> awaited) {
     long share = (long) Parking.MAX_INHERITED_BYTES * lists.size();
-    return bytes > 0 && bytes * lane.parents().size() <= share
+    return (bytes > 0 || !holds.isEmpty()) && bytes * lane.parents().size() <= share
         ? proposeLists(lane.id(), group, awaited)
         : Optional.empty();
   }

@@ -58,8 +58,8 @@ final class ParentGate {
     boolean urgent =
         child.members().isLive() && (!child.isReleased() || child.passedParents.isAnyWatched());
     child.askParentsAt = context.nanos() + (urgent ? ASK_NANOS : ASK_SELDOM_NANOS);
+    child.passedParents.held().forEach((parent, held) -> ask(child, parent, held));
     if (child.isReleased()) {
-      child.passedParents.held().forEach((parent, held) -> ask(child, parent, held));
       return;
     }
     child

@@ -244,7 +244,8 @@ sealed class SliceSender permits ReplaySender, HeldSender {
         delivery.attemptsOf(this),
         delivery.aloneBelow(this),
         groupLane.parkedIn(range),
-        HistoryStamps.before(groupLane.lane.history(), handled));
+        HistoryStamps.before(groupLane.lane.history(), handled),
+        groupLane.attempts.within(range, handled));
   }
 
   /** The offset of its oldest unhandled message, as its worker numbers them. */
@@ -309,6 +310,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     onProgress(returned.handled(), 0, 0);
     overtaken =
         returned.overtaken().filter(it -> !reports.hasFailed() && range.contains(it.position()));
+    groupLane.attempts.onReturn(this, returned.failed());
     handover.onReturned();
     lease.onReturn();
   }

@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.ReplicaId;
@@ -18,11 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
  * A log's leader stops during a long call, just as the worker is cut off from its other replicas.
  */
 class LateTunnelTest {
-  @KnownBug(
-      value = "late-tunnel-to-a-new-leader",
-      failure = "Error: expected: 0 but was: 1$",
-      cases = {"7, true", "20, true"},
-      sometimes = true)
   @ParameterizedTest
   @CsvSource({"7, false", "7, true", "20, false", "20, true"})
   void aLongCallKeepsItsSlice(int nodes, boolean cut) {

@@ -14,6 +14,8 @@ import dev.braid.sim.cluster.SimNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -248,5 +250,57 @@ class PassTest {
   private void awaitHandled(Traffic traffic) {
     shop.cluster.await(
         "the others are handled", () -> traffic.sends().stream().allMatch(ledger::hasHandled));
+  }
+
+  @Test
+  void oneThatIsDeadLetteredCanBeReleasedWhileAnotherParentIsUnfinished() {
+    List<LaneInfo> parents = shop.admin.split(root.id(), 2);
+    LaneInfo stuck = shop.lanesOf("shop").getFirst();
+    LaneInfo behind = parents.get(parents.getFirst().id() == stuck.id() ? 1 : 0);
+    stick(3, 1);
+    pass(true);
+    shop.admin.call(
+        new Operation.SetDeadLetters(Shop.TOPIC, "ledger", "dead", 0), Result.Done.class);
+    ledger.workers.forEach(
+        worker ->
+            worker.delaying(it -> it.message().subKey().equals("slow") ? 100 * MILLISECOND : 0));
+    for (int i = 0; i < 400; i++) {
+      shop.producers.getFirst().send(Shop.keysIn(behind.range(), 1).getFirst(), "slow");
+    }
+    shop.run(1);
+    LaneInfo child = shop.admin.merge(parents);
+    shop.run(8);
+    int group = shop.cursorOf(stuck).group();
+
+    shop.admin.call(
+        new Operation.DeadLetterMessage(stuck.id(), group, waiting.getFirst().id()),
+        Result.Done.class);
+    shop.run(3);
+    assertThat(shop.cursorOf(child).parked()).hasSize(1);
+    ledger.throwOn(_ -> false);
+    long parked = shop.cursorOf(child).parked().getFirst().id();
+    shop.admin.call(new Operation.ReleaseSubKey(child.id(), group, parked, 0), Result.Done.class);
+    shop.run(3);
+
+    assertThat(waiting).allMatch(ledger::hasHandled);
+    assertThat(shop.cursorOf(child).waitingFor()).containsExactly(behind.id());
+    shop.close();
+  }
+
+  @Test
+  void attemptsGoOnRisingWhileOthersAreIsolated() {
+    Map<String, List<Integer>> attempts = new TreeMap<>();
+    ledger = shop.ledger(2, MILLISECOND);
+    ledger.throwOn(
+        it ->
+            attempts
+                .computeIfAbsent(it.message().subKey(), _ -> new ArrayList<>())
+                .add(it.attempt()));
+    sendToOrders(5, 99);
+    shop.run(10);
+
+    assertThat(attempts.values())
+        .hasSize(5)
+        .allSatisfy(it -> assertThat(it).hasSizeGreaterThan(3).isSorted());
   }
 }

@@ -127,4 +127,62 @@ class RightsTest {
 
     assertThat(results).containsOnlyOnce(new Result.Written());
   }
+
+  @Test
+  void aSplitTakesTheRoomOfTheTopicsOwner() {
+    RawClient.enforce(
+        cluster, "allow admin administer *", "quota admin lanes 4", "allow other administer pay");
+    cluster.admin().createTopic("pay", 1, BY_HAND);
+    LaneInfo lane = cluster.admin().openLanes("pay").getFirst();
+    cluster.world().runFor(10 * Clock.SECOND);
+    List<Reply> replies = new ArrayList<>();
+    RawClient other = new RawClient(cluster, "other", cluster.leaderOf(lane.log()));
+    Operation split = new Operation.SplitLane(lane.id(), 8);
+    other.onReply =
+        reply -> {
+          replies.add(reply);
+          if (reply instanceof Reply.Answer answer
+              && answer.result() instanceof Result.Issued issued) {
+            other.send(new Request.Call(2, split, Optional.of(issued.ticket())));
+          }
+        };
+
+    other.greet().send(new Request.Call(1, split, Optional.empty()));
+    cluster.world().runFor(2 * Clock.SECOND);
+
+    assertThat(replies.getLast()).asString().contains("admin has a quota of 4 lanes");
+  }
+
+  @Test
+  void deadLettersStopAtTwiceTheirOwnersQuota() {
+    cluster.admin().createTopic("pay", 1, BY_HAND);
+    new Crew(cluster, cluster.group("pay", "ledger"))
+        .hire(2, Clock.MILLISECOND)
+        .rejectOn(it -> it.message().key().equals("bad"));
+    cluster
+        .admin()
+        .call(new Operation.SetDeadLetters("pay", "ledger", "dead", 2), Result.Done.class);
+    LaneInfo lane = cluster.admin().openLanes("pay").getFirst();
+    SimProducer producer = cluster.producer("pay");
+    producer.send("good", "", 30_000);
+    cluster.world().runFor(10 * Clock.SECOND);
+    // The connections that are open already stay anonymous, and so have no quota themselves.
+    RawClient.enforce(cluster, "allow team administer *", "quota team stored-bytes 10000");
+    cluster.world().runFor(5 * Clock.SECOND);
+    producer.send("bad", "");
+    assertThat(lettersSoonIn(lane)).isZero();
+
+    RawClient.enforce(cluster, "allow team administer *", "quota team stored-bytes 20000");
+    assertThat(lettersSoonIn(lane)).isOne();
+  }
+
+  private long lettersSoonIn(LaneInfo lane) {
+    cluster.world().runFor(10 * Clock.SECOND);
+    return cluster.leaderOf(lane.log()).broker().report().lanes().stream()
+        .flatMap(it -> it.cursors().stream())
+        .flatMap(it -> it.parked().stream())
+        .findAny()
+        .orElseThrow()
+        .letters();
+  }
 }

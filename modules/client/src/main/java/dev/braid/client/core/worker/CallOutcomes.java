@@ -27,7 +27,7 @@ final class CallOutcomes {
 
   /** Before its attempt count is raised. */
   void onFailedAlone(Pending message, long now) {
-    if (message.attempt == 1) {
+    if (message.failures == 0 && !message.slice.wasStuckAt(message.offset())) {
       streak = Math.min(streak + 1, FAILING_STREAK);
     }
     lastFailureAt = now;

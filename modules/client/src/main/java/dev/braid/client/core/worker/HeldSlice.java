@@ -1,6 +1,7 @@
 package dev.braid.client.core.worker;
 
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.FailedAttempts;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.SlicePages;
 import dev.braid.protocol.port.Clock;
@@ -8,7 +9,9 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** A slice that a worker holds. Guarded by its {@link Inbox}. */
 final class HeldSlice {
@@ -48,6 +51,7 @@ final class HeldSlice {
   final ArrayDeque<Pending> unblocked = new ArrayDeque<>();
 
   private final Reply.Assign assign;
+  private final NavigableMap<Long, FailedAttempts> failed = new TreeMap<>();
   private State state = State.ACTIVE;
   private long drainingSince;
 
@@ -119,11 +123,28 @@ final class HeldSlice {
     this.grantedAt = now;
     this.leasedAt = now;
     this.awaitsRoomUntil = now;
+    assign.failed().forEach(it -> failed.put(it.offset(), it));
   }
 
-  /** The failures under earlier grants, which are known only for the slice's first message. */
+  /** The failures under earlier grants. */
   int earlierAttemptsAt(long offset) {
-    return offset == assign.offset() ? assign.attempts() : 0;
+    FailedAttempts earlier = failed.isEmpty() ? null : failed.get(offset);
+    return Math.max(
+        earlier == null ? 0 : earlier.count(), offset == assign.offset() ? assign.attempts() : 0);
+  }
+
+  /** Whether its leader granted it knowing that this message holds it up. */
+  boolean wasStuckAt(long offset) {
+    return offset == assign.offset() && assign.attempts() > 0;
+  }
+
+  private List<FailedAttempts> failedAttempts() {
+    for (Pending it = unfinished.first(); it != null; it = it.later) {
+      if (it.attempt > 1) {
+        failed.put(it.offset(), new FailedAttempts(it.offset(), it.position, it.attempt - 1));
+      }
+    }
+    return failed.tailMap(handled()).values().stream().limit(FailedAttempts.MOST).toList();
   }
 
   State state() {
@@ -170,7 +191,8 @@ final class HeldSlice {
   }
 
   Request.Return toReturn() {
-    return new Request.Return(grant, handled(), overtaken(), timedOutBelow, pages.held());
+    return new Request.Return(
+        grant, handled(), overtaken(), timedOutBelow, pages.held(), failedAttempts());
   }
 
   int group() {

@@ -407,6 +407,10 @@ public final class Inbox {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
+  synchronized boolean hasCallIn(int log) {
+    return slices.values().stream().anyMatch(it -> it.inCalls > 0 && Ids.logOf(it.grant) == log);
+  }
+
   Set<Integer> logs() {
     return logsUnleasedFor(Long.MIN_VALUE);
   }

@@ -21,7 +21,6 @@ import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -43,9 +42,6 @@ public final class WorkerCore implements Link.Listener {
 
   /** A node answers within this time even if it has no lease to renew. */
   private static final long IDLE_LINK_NANOS = Limits.LEASE_NANOS + IDLE_STATUS_NANOS;
-
-  /** After this long without a lease, and as often again, it asks who leads. */
-  private static final long LOCATE_NANOS = Limits.LEASE_NANOS / 3;
 
   /** Who a worker is, and its limits. */
   public record Spec(
@@ -84,8 +80,7 @@ public final class WorkerCore implements Link.Listener {
   private final Set<Integer> toTell = new HashSet<>();
   private final WorkerRoutes routes;
 
-  /** The logs whose leaders it has lately asked about, and when. */
-  private final Map<Integer, Long> locatedAt = new HashMap<>();
+  private final LeaderSearch search;
 
   private long nodesVersion;
   private int topicId;
@@ -113,6 +108,7 @@ public final class WorkerCore implements Link.Listener {
     this.inbox =
         new Inbox(
             loop, spec.limits(), (node, request) -> loop.execute(() -> report(node, request)));
+    this.search = new LeaderSearch(links, routes, inbox);
   }
 
   public Inbox inbox() {
@@ -146,13 +142,13 @@ public final class WorkerCore implements Link.Listener {
 
   /** Whether a lease is overdue, so that its leader may not be hearing from this worker. */
   public boolean isUnleased() {
-    return !inbox.logsUnleasedFor(LOCATE_NANOS).isEmpty();
+    return !inbox.logsUnleasedFor(LeaderSearch.LOCATE_NANOS).isEmpty();
   }
 
   /** Whether most of its nodes leave it unanswered, and no log still leases to it. */
   public boolean isCutOff() {
     return 2 * routes.nodes().stream().filter(links::isUnusable).count() > routes.nodes().size()
-        && inbox.logsUnleasedFor(LOCATE_NANOS).equals(inbox.logs());
+        && inbox.logsUnleasedFor(LeaderSearch.LOCATE_NANOS).equals(inbox.logs());
   }
 
   private Problem deleted() {
@@ -339,37 +335,7 @@ public final class WorkerCore implements Link.Listener {
     if (routes.resize()) {
       tellAll();
     }
-    if (routes.mayOmitNodes()) {
-      seekNewLeaders(now);
-    }
-  }
-
-  /**
-   * A log may have a leader that no lease has named. That must hear from this worker within a
-   * lease, or it gives the slice away in the middle of a call. A question and a tunnel take most of
-   * that time, so neither waits for another log's question, or for the next status.
-   */
-  private void seekNewLeaders(long now) {
-    locatedAt.values().removeIf(at -> now - at >= LOCATE_NANOS);
-    for (int log : inbox.logsUnleasedFor(LOCATE_NANOS)) {
-      if (locatedAt.putIfAbsent(log, now) == null) {
-        locate(log);
-      }
-      routes.replicasOf(log).forEach(links::seekBetterLink);
-    }
-  }
-
-  /** The other node that is asked knows from the controller. */
-  private void locate(int log) {
-    List<Integer> informants = routes.replicasOf(log);
-    informants.add(links.anyUsableNode());
-    for (int node : informants) {
-      Link link = links.isUnusable(node) ? null : links.to(node);
-      if (link != null) {
-        link.send(new Request.Locate(log));
-        link.probe(); // An idle link that is cut would otherwise be trusted for over a lease.
-      }
-    }
+    search.tick(now);
   }
 
   /** Ticks now if a tick is long overdue: a loop that ran out of memory may have lost its timer. */
