@@ -202,7 +202,9 @@ public final class SimOutbox {
 
       @Override
       protected void onFailed(boolean isConflict, String reason) {
-        Promise.ONCE.require(!isConflict, () -> row + " never changed, yet failed: " + reason);
+        // A row that is refused, and was never confirmed, has been passed by a later one.
+        Promise broken = row.isSaved() ? Promise.ONCE : Promise.NO_GAPS;
+        broken.require(!isConflict, () -> row + " never changed, yet failed: " + reason);
         isReplaying |= reason.equals(whyUnproved());
         cluster.world().after(0, () -> exit(sender));
       }
