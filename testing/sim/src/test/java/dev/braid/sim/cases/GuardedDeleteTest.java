@@ -57,13 +57,7 @@ class GuardedDeleteTest {
 
     ledger.hire(1, MILLISECOND).awaitCaughtUp();
     shop.run(1);
-    shop.admin.start(GROUP, answers::add);
-    while (answers.isEmpty()) {
-      shop.run(0.001);
-      assertThat(shop.cluster.leaderOf(Ids.CONTROLLER_LOG).broker().view().topics())
-          .noneMatch(TopicInfo::closing);
-    }
-    assertThat(answers).containsExactly(new Result.Done());
+    assertThat(callWithTheTopicOpen(GROUP)).isEqualTo(new Result.Done());
 
     assertThat(shop.admin.view().groups()).isEmpty();
     assertThat(shop.admin.view().topics()).noneMatch(TopicInfo::closing);
@@ -95,15 +89,22 @@ class GuardedDeleteTest {
   @Test
   void aSilentLogRefusesTheDeleteAndHoldsUpNoWrite() {
     shop.run(2);
-    long version = shop.admin.view().version();
     shop.cluster
         .aim()
         .atPeerFrame(frame -> PeerMessage.CODEC.kindOf(frame.bytes()) == PeerMessage.Unread.class)
         .drop()
         .always();
 
-    assertThat(shop.admin.call(TOPIC)).asString().contains("did not answer");
-    assertThat(shop.admin.view().version()).isEqualTo(version);
+    assertThat(callWithTheTopicOpen(TOPIC)).asString().contains("did not answer");
+  }
+
+  private Result callWithTheTopicOpen(Operation delete) {
+    shop.admin.start(delete, answers::add);
+    while (answers.isEmpty()) {
+      shop.run(0.001);
+      assertThat(shop.cluster.leaderOf(Ids.CONTROLLER_LOG).broker().view().topics()).noneMatch(TopicInfo::closing);
+    }
+    return answers.getFirst();
   }
 
   @ParameterizedTest(name = "so does the controller's leader: {0}")
