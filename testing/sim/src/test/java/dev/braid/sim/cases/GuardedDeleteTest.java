@@ -102,7 +102,8 @@ class GuardedDeleteTest {
     shop.admin.start(delete, answers::add);
     while (answers.isEmpty()) {
       shop.run(0.001);
-      assertThat(shop.cluster.leaderOf(Ids.CONTROLLER_LOG).broker().view().topics()).noneMatch(TopicInfo::closing);
+      assertThat(shop.cluster.leaderOf(Ids.CONTROLLER_LOG).broker().view().topics())
+          .noneMatch(TopicInfo::closing);
     }
     return answers.getFirst();
   }
