@@ -14,17 +14,14 @@ final class EarlierAttempts {
 
   private final NavigableMap<Long, FailedAttempts> byOffset = new TreeMap<>();
 
-  void onReturn(SliceSender sender, List<FailedAttempts> failed) {
-    // A replay has offsets of its own, and only its first message can fail.
-    if (!(sender instanceof ReplaySender)) {
-      failed.stream()
-          .limit(FailedAttempts.MOST)
-          .filter(it -> sender.range.contains(it.position()) && it.count() < Integer.MAX_VALUE / 2)
-          .forEach(it -> byOffset.put(it.offset(), it));
-    }
-    Cursor cursor = sender.groupLane.cursor();
+  void onReturn(Range range, List<FailedAttempts> failed, Cursor cursor, long laneEnd) {
+    failed.stream()
+        .limit(FailedAttempts.MOST)
+        .filter(it -> range.contains(it.position()) && it.count() < Integer.MAX_VALUE / 2)
+        .forEach(it -> byOffset.put(it.offset(), it));
+
     byOffset.values().removeIf(it -> it.offset() < cursor.offsetAt(it.position()));
-    byOffset.tailMap(sender.groupLane.lane.end()).clear();
+    byOffset.tailMap(laneEnd).clear();
     while (byOffset.size() > MOST) {
       byOffset.pollLastEntry();
     }

@@ -7,6 +7,7 @@ import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.storage.PageReader;
 import dev.braid.broker.storage.PageRequest;
 import dev.braid.broker.storage.Pages;
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
@@ -310,7 +311,10 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     onProgress(returned.handled(), 0, 0);
     overtaken =
         returned.overtaken().filter(it -> !reports.hasFailed() && range.contains(it.position()));
-    groupLane.attempts.onReturn(this, returned.failed());
+    if (assignment().lane() != Delivery.REPLAYED) { // A replay has offsets of its own.
+      groupLane.attempts.onReturn(
+          range, returned.failed(), groupLane.cursor(), groupLane.lane.end());
+    }
     handover.onReturned();
     lease.onReturn();
   }
