@@ -439,7 +439,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
       return Arrears.Cause.CLUSTER;
     } else if (!members().isLive()) {
       return Arrears.Cause.GROUP;
-    } else if (!inheritance.areDeferred(waitingFor)) {
+    } else if (!inheritance.areDeferred(waitingFor) || passedParents.mayHaveSoundMessages()) {
       return Arrears.Cause.PARENTS;
     } else if (failures.isAnyStuck()) {
       boolean holdsChildren =
