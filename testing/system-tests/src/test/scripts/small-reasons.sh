@@ -15,7 +15,7 @@ blocked_log() {
     pid[n + 10]=$!
     start $n --format 3
   done
-  { ask topic create hot --lanes 3 --timeout 90s && ask topic create payments && healthy; } || give_up "no cluster"
+  { ask topic create hot --lanes 3 --splitting off --timeout 90s && ask topic create payments && healthy; } || give_up "no cluster"
   local lane
   lane=$(ask lane tree hot | grep -oE '\b[0-9]{5}\b' | head -n 1)
   kill -STOP "${pid[@]:11}"

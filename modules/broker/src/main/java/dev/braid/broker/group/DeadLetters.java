@@ -121,8 +121,9 @@ final class DeadLetters {
               "that sub-key has had only " + parked.get().letters() + " dead letters"));
       return;
     }
+    boolean isTimed = context.node().format().get() >= Parking.Release.TIMED_FORMAT;
     groupLane.propose(
-        new Parking.Release(release.parked(), release.from(), context.clock().uptimeMillis()),
+        new Parking.Release(release.parked(), release.from(), isTimed ? context.clock().uptimeMillis() : 0),
         () -> {
           // The group may have been dropped, or have finished the lane, earlier in the same entry.
           if (groupLane.cursor() == null) {
