@@ -127,6 +127,52 @@ class ConsumeIT {
     assertThat(read("| cat").out()).isEmpty();
   }
 
+  @Test
+  void aBookmarkPassesNothingIfItsReaderDiesWithTheWholeCount() {
+    String loader =
+        "read -rn1; kill -STOP $(<pid); sleep 0.5; dd bs=64k count=1; exec <&-; kill -CONT $(<pid)";
+    assertThat(readInto("--count 100", loader).status()).isOne();
+    assertThat(read("").out().lines().count()).isEqualTo(MESSAGES);
+  }
+
+  @Test
+  void aBookmarkPassesNothingIfItsWholePipelineIsKilled() {
+    // It stalls until a note of progress is due, and takes lines until that has come.
+    String loader =
+        "read -r; seen=$(<notes); sleep 2.5; while [[ $(<notes) == \"$seen\" ]]; do"
+            + " dd bs=64k count=1; sleep 0.2; done; kill -KILL $(<pid)";
+    assertThat(readInto("", loader).status()).isEqualTo(137);
+    assertThat(read("").out().lines().count()).isEqualTo(MESSAGES);
+  }
+
+  /** The loader finds the read's process in the file pid, and its standard error in notes. */
+  private Release.Ended readInto(String options, String loader) {
+    return release.shell(
+        "{ echo $BASHPID >pid; exec ./braid read pay --json --bookmark place --seeds %s %s 2>notes; }"
+                .formatted(cluster.seeds(), options)
+            + " | { %s; }".formatted(loader));
+  }
+
+  @Test
+  void noMessageJoinsHalfALineOfAnEarlierRun() throws IOException {
+    Path lines = release.folder.resolve("lines");
+    for (String command : List.of("consume pay --group fraud", "read pay --bookmark place")) {
+      String append = "./braid " + command + " --count 1 --seeds " + cluster.seeds() + " >>lines";
+      Files.writeString(lines, "half");
+      Release.Ended plain = release.shell(append);
+      assertThat(plain.status()).isOne();
+      assertThat(plain.err()).contains("half a line");
+      for (int run = 0; run < 2; run++) {
+        assertThat(release.shell(append + " --json").status()).isZero();
+      }
+      assertThat(Files.readAllLines(lines))
+          .satisfiesExactly(
+              it -> assertThat(it).isEqualTo("half"),
+              it -> assertThat(it).startsWith("{").contains("\"value\":\"0\""),
+              it -> assertThat(it).startsWith("{").contains("\"value\":\"1\""));
+    }
+  }
+
   private Release.Ended read(String rest) {
     return release.shell(
         "./braid read pay --bookmark place --timeout 90s --seeds " + cluster.seeds() + " " + rest);

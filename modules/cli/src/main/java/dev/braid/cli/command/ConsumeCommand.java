@@ -117,6 +117,7 @@ final class ConsumeCommand implements Callable<Integer> {
               + " died. Run the reader with --exec, which commits only what it answers for; write"
               + " to a file; look with 'braid read', which commits nothing; or give --accept-loss");
     }
+    out.beginLine(cluster.json);
     return new OutputSink(out, cluster.json);
   }
 

@@ -54,6 +54,7 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     StandardOutput output = new StandardOutput();
+    output.beginLine(true);
     MessageLines out = new MessageLines(output, true);
     FolderExport.Report report = FolderExport.run(folders, topic, salvage, vouch, out::write);
     output.handOver();

@@ -123,14 +123,17 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     start = bookmark.image();
     out = new StandardOutput();
     lines = new MessageLines(out, cluster.json);
-    save();
+    if (file.isPresent()) {
+      out.beginLine(cluster.json);
+    }
+    save(false);
     try (StopSignal signal = new StopSignal()) {
       stop = signal.received();
       boolean finished;
       try {
         finished = read();
       } finally {
-        save();
+        save(true);
       }
       report(finished);
     }
@@ -189,24 +192,25 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   }
 
   /**
-   * The output comes first, so a crash may repeat lines, and skips none. A reader that leaves early
-   * may have had any of this run's lines in a buffer, so the bookmark then goes back.
+   * The output comes first, so a crash may repeat lines, and skips none. A pipe's reader may have
+   * any of this run's lines in a buffer, so the bookmark passes them only if it outlasts the run.
    */
-  private void save() {
+  private void save(boolean isLast) {
     try {
       if (file.isEmpty()) {
         out.flush();
         return;
       }
       out.handOver();
-      if (out.hasLostReader() && lines.count() < count) {
+      if (out.hasLostReader()) {
         throw new IOException("the reader of standard output has gone");
       }
     } catch (IOException e) {
       file.filter(_ -> out.isPipe()).ifPresent(it -> it.write(start));
       throw new UncheckedIOException(e);
     }
-    file.get().write(bookmark.image());
+    boolean mayBeBuffered = out.isPipe() && lines.count() > 0 && !isLast;
+    file.get().write(mayBeBuffered ? start : bookmark.image());
   }
 
   @Override
@@ -226,7 +230,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   @Override
   public boolean wantsMore(double share) {
     if (System.nanoTime() - progressAt > 0) {
-      save();
+      save(false);
       progressAt = System.nanoTime() + PROGRESS_NANOS;
       cluster.note(
           Map.of("progress", share, "messages", lines.count()),

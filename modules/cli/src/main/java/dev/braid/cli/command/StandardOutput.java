@@ -2,9 +2,11 @@ package dev.braid.cli.command;
 
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
+import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -41,6 +43,32 @@ final class StandardOutput {
 
   Optional<IOException> failure() {
     return Optional.ofNullable(failure);
+  }
+
+  /**
+   * Keeps the first message from joining half a line that an earlier run left in the file. Half an
+   * object is not JSON, so it can be ended. Half a plain value would then pass for a message.
+   */
+  void beginLine(boolean json) throws IOException {
+    if (!file || !endsInMidLine()) {
+      return;
+    } else if (!json) {
+      throw new IllegalArgumentException(
+          "standard output is a file that ends in half a line, as a kill or a full disk leaves it."
+              + " Remove that line, and run this again: its message will come again");
+    }
+    writeLine(new byte[0]);
+    flush();
+  }
+
+  private static boolean endsInMidLine() throws IOException {
+    try (var written = new RandomAccessFile("/dev/stdout", "r")) {
+      written.seek(Math.max(0, written.length() - 1));
+      int last = written.read();
+      return last >= 0 && last != '\n';
+    } catch (FileNotFoundException unreadable) {
+      return false;
+    }
   }
 
   void writeLine(byte[] text) throws IOException {
