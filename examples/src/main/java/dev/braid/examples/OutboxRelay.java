@@ -18,6 +18,9 @@ import java.util.List;
  * Publishes a PostgreSQL outbox table. A service inserts a row in the same transaction as its own
  * change, and this sends the row exactly once, in order. Kill it at any moment, and run as many
  * copies as you like. It exits at any failure, for its supervisor to restart it.
+ *
+ * <p>An open bug breaks that: after a failover to an asynchronous standby, a row may be sent again
+ * under a new ID. See journal/bugs/outbox-repeats-after-a-failover.md.
  */
 public final class OutboxRelay {
   private static final int BATCH_ROWS = 2_000;
