@@ -104,11 +104,11 @@ final class FinalCopy implements HistoryCopier.Target, Connection.Listener {
     node.loop().schedule(SETTLE_NANOS / 10, this::tick);
   }
 
-  private static WrongFolderException done() {
+  private WrongFolderException done() {
     return new WrongFolderException(
         "this node has another history than its cluster, which now has all its messages. Groups"
             + " may get them late, or again. Start the node on an empty folder, unless another"
-            + " has taken its place");
+            + " has taken its place. Before the copy: " + refusal.getMessage());
   }
 
   @Override
