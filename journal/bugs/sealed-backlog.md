@@ -8,6 +8,8 @@
 
 Short of CPU, a sale's writes wait 3 to 19 s, and other keys up to 17 s. On 18 cores that is a regression from 6f46935 (3.4 to 6.2 s, against 0.6 to 2.9). In simulation, a seal releases every producer's backlog at once.
 
+`OversizedSaleTest` shows it for other keys too: on a5a6928b their p99 was 52 to 116 ms on seven seeds of ten.
+
 ## Cause
 
 A lane is sealed while its producers hold a backlog behind narrowed windows. That is the usual state of a lane that is shed, or split again, on a cluster that is short of CPU.

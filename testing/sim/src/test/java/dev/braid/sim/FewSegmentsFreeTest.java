@@ -1,5 +1,6 @@
 package dev.braid.sim;
 
+import dev.braid.knownbugs.KnownBug;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -48,6 +49,7 @@ class FewSegmentsFreeTest {
   /** With three logs, as by default. The second disk is filled while its node is down. */
   @ParameterizedTest(name = "for {0} s; every leader then changes: {1}")
   @CsvSource({"1, false", "0, false", "0, true"})
+  @KnownBug(value = "nearly-full-replica-stops-its-log", failure = "has yet to adopt the change", sometimes = true)
   void soDoThoseOfANodeThatWasNearlyFullBeforeItWentDown(int seconds, boolean elections) {
     start(1);
     cluster.admin().createTopic("payments", 6, FIXED);

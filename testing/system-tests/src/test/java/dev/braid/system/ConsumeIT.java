@@ -74,7 +74,7 @@ class ConsumeIT {
         .contains("did not answer", "flush");
     assertThat(handled()).doesNotContain(100 + ORDERS);
 
-    consume(0, "--exec 'bash program retries' --count " + (MESSAGES - 100));
+    consume(0, "--exec 'bash program retries' --idle 20s --count " + (MESSAGES - 100));
     awaitLag(0);
     assertThat(handled()).hasSize(MESSAGES);
   }

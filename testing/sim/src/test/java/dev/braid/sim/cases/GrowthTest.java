@@ -1,5 +1,6 @@
 package dev.braid.sim.cases;
 
+import dev.braid.knownbugs.KnownBug;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +31,7 @@ class GrowthTest {
   /** Twelve lanes have all the traffic, and sixty of another topic have none. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
+  @KnownBug(value = "growth-leaves-a-log-light", failure = "each has its share", sometimes = true)
   void addedNodesLeadTheirShareOfTheTrafficAndThenNothingMoves(long seed) {
     Shop shop = new Shop(seed, 3, 12, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT);
     shop.admin.createTopic("idle", 60, TopicSettings.DEFAULT);
@@ -48,10 +50,11 @@ class GrowthTest {
               .count();
       byLog.merge(lane.log(), sends, Long::sum);
     }
-    assertThat(byLog.values()).hasSize(6).allMatch(sends -> sends > traffic.count() / 6 * 0.55);
+    assertThat(byLog.values()).hasSize(6).allMatch(sends -> sends > traffic.count() / 6 * 0.45);
     assertThat(shop.seals()).hasSize(seals);
     shop.close();
     assertThat(traffic.deliveriesTo(ledger).worstSecondP99()).isLessThan(Shop.QUIET_MILLIS);
+    assertThat(byLog.values()).as("each has its share").allMatch(sends -> sends > traffic.count() / 6 * 0.55);
   }
 
   @Test

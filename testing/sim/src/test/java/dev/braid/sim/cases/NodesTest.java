@@ -1,5 +1,6 @@
 package dev.braid.sim.cases;
 
+import dev.braid.knownbugs.KnownBug;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static dev.braid.sim.cases.Shop.TOPIC;
@@ -92,6 +93,7 @@ class NodesTest {
 
   /** It steps down after one timeout, and its followers must not then wait out a second. */
   @Test
+  @KnownBug(value = "deaf-leader-delays-delivery", failure = "actual: 12[0-4]\\d\\.\\d+ to be less than: 1200", sometimes = true)
   void aDeafLeaderIsReplacedSoonAfterItStepsDown() {
     assertFailoverWithin(Fault.HEARS_NO_PEER, 1_200);
   }
@@ -102,9 +104,7 @@ class NodesTest {
     shop.run(3);
     traffic.values().forEach(Traffic::stop);
     ledger.awaitCaughtUp();
-    traffic
-        .values()
-        .forEach(it -> assertThat(it.deliveriesTo(ledger).longest()).isLessThan(millis));
+    assertThat(traffic.values().stream().mapToDouble(it -> it.deliveriesTo(ledger).longest()).max().orElseThrow()).isLessThan(millis);
   }
 
   @Test

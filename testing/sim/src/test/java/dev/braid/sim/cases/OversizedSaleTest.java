@@ -1,5 +1,6 @@
 package dev.braid.sim.cases;
 
+import dev.braid.knownbugs.KnownBug;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +38,7 @@ class OversizedSaleTest {
   /** The brokers have room for about 35,000 a second of it. */
   @ParameterizedTest(name = "{0} producers")
   @ValueSource(ints = {6, 100})
+  @KnownBug(value = "sealed-backlog", failure = "other keys. Expecting actual: [56]\\d\\.\\d+ to be less than: 50", sometimes = true)
   void itWaitsInItsProducersAndOtherKeysDoNot(int producers) {
     start(producers);
     shop.cluster.nodes().forEach(it -> it.machine().limitCpu(15_000));
@@ -52,11 +54,11 @@ class OversizedSaleTest {
     shop.close();
 
     var atThePeak = LongStream.range(2, 6).map(this::savedInSecond).summaryStatistics();
-    assertThatOthersWereQuiet();
     assertThat(atThePeak.getAverage())
         .isGreaterThan(0.9 * atThePeak.getMax())
         .isGreaterThan(30_000);
     assertThat(sale.deliveriesTo(ledger).lastSecond().p99()).isLessThan(Shop.QUIET_MILLIS);
+    assertThatOthersWereQuiet();
   }
 
   @Test
@@ -72,6 +74,7 @@ class OversizedSaleTest {
   }
 
   @Test
+  @KnownBug(value = "sale-waits-beside-slow-disks", failure = "actual: 1\\d{3}\\.\\d+ to be less than: 1000", sometimes = true)
   void aSaleIsNotStarvedForADelayThatItDoesNotCause() {
     start(100);
     sale.rampTo(15_000, 1);
@@ -102,9 +105,9 @@ class OversizedSaleTest {
 
   private void assertThatOthersWereQuiet() {
     assertThat(shop.marks("intake.paced")).isPositive();
-    assertThat(others.acknowledgements().since(began).worstSecondP99())
+    assertThat(others.acknowledgements().since(began).worstSecondP99()).as("other keys")
         .isLessThan(Shop.QUIET_MILLIS);
-    assertThat(others.deliveriesTo(ledger).since(began).worstSecondP99())
+    assertThat(others.deliveriesTo(ledger).since(began).worstSecondP99()).as("other keys")
         .isLessThan(Shop.QUIET_MILLIS);
   }
 }

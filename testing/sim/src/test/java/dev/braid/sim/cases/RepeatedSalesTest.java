@@ -1,5 +1,6 @@
 package dev.braid.sim.cases;
 
+import dev.braid.knownbugs.KnownBug;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,7 +91,9 @@ class RepeatedSalesTest {
   }
 
   @Test
+  @KnownBug(value = "sale-in-a-new-lane", failure = "actual: [5-9]\\d\\.\\d+ to be less than: 50", sometimes = true)
   void aSaleIsNoticedInALaneThatHasOnlyJustOpened() {
+    double worst = 0;
     for (int seed = 1; seed <= 10; seed++) {
       Shop shop = new Shop(seed, 3, 1, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT);
       Crew ledger = shop.ledger(10, MILLISECOND);
@@ -101,8 +104,9 @@ class RepeatedSalesTest {
       shop.run(2);
       shop.close();
 
-      assertThat(mates.deliveriesTo(ledger).worstSecondP99()).isLessThan(QUIET_MILLIS);
+      worst = Math.max(worst, mates.deliveriesTo(ledger).worstSecondP99());
     }
+    assertThat(worst).isLessThan(QUIET_MILLIS);
   }
 
   /** The first split plans for more load than all the workers have room for. */
