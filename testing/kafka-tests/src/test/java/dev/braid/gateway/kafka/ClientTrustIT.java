@@ -1,5 +1,6 @@
 package dev.braid.gateway.kafka;
 
+import dev.braid.knownbugs.KnownBug;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -142,6 +143,7 @@ class ClientTrustIT {
 
   /** The gateway is held while the rejected batch and the next four are sent. */
   @Test
+  @KnownBug(value = "kafka-stops-after-a-rejection", failure = "still waiting for records", sometimes = true)
   void aBatchIsRejectedWithFourBehindIt() throws Exception {
     Map<String, ?> oneRecordEach =
         Map.of("batch.size", 1, "max.request.size", 4 << 20, "compression.type", "gzip");

@@ -1,0 +1,26 @@
+# Leads that nobody has shown
+
+Models read these in the code, or saw them once. None has been repeated, so none has a bug's page.
+
+| area | lead |
+| --- | --- |
+| workers | A Java worker may overlap with itself: `Inbox.assign` ignores calls that still run under a lapsed grant |
+| workers | A long call from a lost history may overlap a new one. A worker whose first tunnel fails may lose its slice |
+| groups | A passed sub-key is not listed while its child's log is down. Children may overtake a passed parent for 100 ms after an outage, or 2 s if they are cut off |
+| stamps | An offline read compares no stamps. An offset that is over 256 leaders old is believed |
+| producers | Two copies of a named producer that disagree may store past a conflict. An honest replay may be called skipped if its lane's parents have been retired. `Stats.resends` counts held-up first sends |
+| copies | `mirror status` hides stuck groups. Wholly full disks refuse an archive's receipts. An older relaxed group that is named like a mirror's is left behind by a switch, which names it |
+| reads | Each read at a lane's end commits an entry, which may use up a full disk's reserve |
+| nodes | Once, with `node/directory` unopenable on all five nodes, one ignored the controller's node as newer |
+| upgrades | Once in five runs, the format was raised just after a node was killed. A heartbeat is believed for 2 s |
+
+These scripted tests pass on the default seed, and fail on a5a6928b with another `-Dbraid.seed`. So they may fail when any trace moves.
+
+| test | seeds that fail on a5a6928b |
+| --- | --- |
+| `BacklogTest.thirtyTwoSlicesCostOneScan` | 1 of 10 |
+| `DeferredSegmentsTest.aDeleteFreesItPromptlyHoweverManySegmentsItLacks` | 5 of 40 |
+| `FullBufferTest.oneThatTakesTheWholeBufferDelaysNoOtherKey` | 2 of 40 |
+| `ReliefTest.lanesThatWereShedStayAwayWhileTheirLoadLastsAndThenGoHome` | 2 of 30 |
+
+`RetiredControllerTest.theyAcknowledgeNothing` and the set-up of `LostChangeTest` each failed on one commit, and passed on later ones. Neither was traced.
