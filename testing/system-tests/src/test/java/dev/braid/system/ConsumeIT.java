@@ -206,16 +206,17 @@ class ConsumeIT {
       assertThat(consume(1, end + " | cat").err()).contains("--exec", "read", "--accept-loss");
     }
     // This reader takes one line, and dies with the rest in the pipe.
+    int left = MESSAGES;
     for (String end : List.of("--idle 60s", "--count 2000", "")) {
       assertThat(consume(1, end + " --accept-loss | { read -r; sleep 0.5; }").err())
           .contains("reader has gone");
-      assertThat(lag().group().lagMessages()).isGreaterThanOrEqualTo(MESSAGES - 1);
-    }
-    int first = MESSAGES - (int) lag().group().lagMessages();
-    assertThat(
-            consume(0, "--count 300 --accept-loss | head -300").out().lines().map(Integer::valueOf))
+      int first = MESSAGES - (int) lag().group().lagMessages();
+      assertThat(MESSAGES - first).isGreaterThanOrEqualTo(left - 1);
+      assertThat(consume(0, "--count 300 --accept-loss | head -300").out().lines().map(Integer::valueOf))
         .isEqualTo(IntStream.range(first, first + 300).boxed().toList());
-    awaitLag(MESSAGES - first - 300);
+      left = MESSAGES - first - 300;
+      awaitLag(left);
+    }
     // This one reads all, and dies with it in its own buffer.
     assertThat(consume(1, "--idle 60s --accept-loss | grep -qx 1999").err()).contains("group seek");
   }
