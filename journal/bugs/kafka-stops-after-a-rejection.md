@@ -2,22 +2,23 @@
 
 - Status: open
 - Class: Stops
-- Found by: `ClientTrustIT`, on a crowded machine
+- Found by: `ClientTrustIT`
 
 ## How it showed
 
-An idempotent Kafka producer may stop after one of its records is rejected.
+A librdkafka producer may end with a fatal error if a record is rejected in its connection's first 2 s, with other batches behind it.
 
-In one run, at a load of 100, a producer's later records were not stored within the test's wait.
+It reports a "rewound sequence number".
 
 ## Cause
 
-Not confirmed. Since the fix of [kafka-delivery-timeout-repeats](kafka-delivery-timeout-repeats.md), a producer that reconnects just after a rejection begins an epoch while its batches seem to be in doubt, and is stopped.
+The fix of [rejection-renumbers-another-topic](rejection-renumbers-another-topic.md) answers "retry" for those 2 s, and only then rejects. By reading, librdkafka cannot take that change of answer.
 
 ## Fix
 
-None has been tried. The old bug stored payments twice, so its fix stays.
+There is no wait once the connection has taken a topic's first batch. That leaves a producer whose very first record is rejected, and one that has just reconnected.
+The old bug stored payments twice, so its fix stays. Holding the rejection back, in place of "retry", has not been tried.
 
 ## Test
 
-`ClientTrustIT.aBatchIsRejectedWithFourBehindIt`, now and then.
+`ClientTrustIT.aBatchIsRejectedWithFourBehindIt`, with no sound record first.

@@ -24,3 +24,5 @@ So it carries one restart for ever, however long the controller was up afterward
 ## Test
 
 `testing/repro/suspects/restarts-in-turn-stop-a-log`
+
+`SeedsTest.aRestartedLogGoesOnWithoutTheController` shows the same wait after all of a log's nodes lose power together.

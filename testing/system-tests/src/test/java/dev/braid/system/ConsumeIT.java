@@ -212,8 +212,12 @@ class ConsumeIT {
           .contains("reader has gone");
       int first = MESSAGES - (int) lag().group().lagMessages();
       assertThat(MESSAGES - first).isGreaterThanOrEqualTo(left - 1);
-      assertThat(consume(0, "--count 300 --accept-loss | head -300").out().lines().map(Integer::valueOf))
-        .isEqualTo(IntStream.range(first, first + 300).boxed().toList());
+      assertThat(
+              consume(0, "--count 300 --accept-loss | head -300")
+                  .out()
+                  .lines()
+                  .map(Integer::valueOf))
+          .isEqualTo(IntStream.range(first, first + 300).boxed().toList());
       left = MESSAGES - first - 300;
       awaitLag(left);
     }

@@ -123,7 +123,8 @@ final class DeadLetters {
     }
     boolean isTimed = context.node().format().get() >= Parking.Release.TIMED_FORMAT;
     groupLane.propose(
-        new Parking.Release(release.parked(), release.from(), isTimed ? context.clock().uptimeMillis() : 0),
+        new Parking.Release(
+            release.parked(), release.from(), isTimed ? context.clock().uptimeMillis() : 0),
         () -> {
           // The group may have been dropped, or have finished the lane, earlier in the same entry.
           if (groupLane.cursor() == null) {

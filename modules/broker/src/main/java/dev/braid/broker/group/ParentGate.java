@@ -157,7 +157,9 @@ final class ParentGate {
               parked,
               parent == null,
               unfinished,
-              context.node().format().get() >= Hold.SHARED_FORMAT && unfinished.isPresent() && !mayHaveSoundMessages(parent));
+              context.node().format().get() >= Hold.SHARED_FORMAT
+                  && unfinished.isPresent()
+                  && !mayHaveSoundMessages(parent));
       context.node().peers().send(from, answer);
     }
     // With no delivery, the log has yet to adopt the group, or has dropped it.

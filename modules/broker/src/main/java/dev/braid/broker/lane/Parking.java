@@ -68,7 +68,8 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
   /** Asks for a replay, from the dead letter with this number. */
   @Tag(3)
   public record Release(long id, long from, @Since(5) long uptimeMillis) implements Change {
- public static final int TIMED_FORMAT = 5; }
+    public static final int TIMED_FORMAT = 5;
+  }
 
   @Tag(4)
   public record BeginReplay(long id) implements Change {}

@@ -108,7 +108,8 @@ final class FinalCopy implements HistoryCopier.Target, Connection.Listener {
     return new WrongFolderException(
         "this node has another history than its cluster, which now has all its messages. Groups"
             + " may get them late, or again. Start the node on an empty folder, unless another"
-            + " has taken its place. Before the copy: " + refusal.getMessage());
+            + " has taken its place. Before the copy: "
+            + refusal.getMessage());
   }
 
   @Override

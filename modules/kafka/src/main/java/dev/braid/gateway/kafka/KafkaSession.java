@@ -196,7 +196,8 @@ final class KafkaSession {
 
   /**
    * After a rejection librdkafka renumbers its batches of every topic, and must be stopped if some
-   * are in doubt. So on a new connection it is first given time to retry those.
+   * are in doubt. So on a new connection it is first given time to retry those. A producer that is
+   * only beginning is not, since the retries can themselves end it.
    */
   private void write(
       TopicWriter writer,
@@ -209,6 +210,7 @@ final class KafkaSession {
     retriesEndAt = Math.min(retriesEndAt, now + RETRIES_NANOS);
     try {
       writer.write(batch, decoder, timeoutNanos, result);
+      retriesEndAt = batch.sequence() == 0 ? now : retriesEndAt;
     } catch (Rejection rejection) {
       boolean waits =
           now < retriesEndAt && isLibrdkafka() && batch.producer() != null && !writer.hasFailed();

@@ -1,10 +1,10 @@
 package dev.braid.gateway.kafka;
 
-import dev.braid.knownbugs.KnownBug;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.LaneInfo;
@@ -25,6 +25,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What a client must pass to be one of the {@link TrustedClients}. The chosen clients run side by
@@ -142,15 +143,20 @@ class ClientTrustIT {
   }
 
   /** The gateway is held while the rejected batch and the next four are sent. */
-  @Test
-  @KnownBug(value = "kafka-stops-after-a-rejection", failure = "still waiting for records", sometimes = true)
-  void aBatchIsRejectedWithFourBehindIt() throws Exception {
+  @ParameterizedTest(name = "after {0} sound records")
+  @ValueSource(ints = {20, 0})
+  @KnownBug(
+      value = "kafka-stops-after-a-rejection",
+      failure = "still waiting for records|Broken pipe|Stream closed",
+      cases = "0",
+      sometimes = true)
+  void aBatchIsRejectedWithFourBehindIt(int sound) throws Exception {
     Map<String, ?> oneRecordEach =
         Map.of("batch.size", 1, "max.request.size", 4 << 20, "compression.type", "gzip");
     for (StockClient client : StockClient.chosen()) {
       start(client, cluster.port(2), oneRecordEach);
     }
-    int sent = send(0, 20);
+    int sent = send(0, sound);
     for (int round = 0; round < 3; round++) {
       int settled = sent - 10; // kcat holds its last few lines back.
       runs.forEach(run -> KafkaCluster.await("records", () -> stored(run).size() >= settled));

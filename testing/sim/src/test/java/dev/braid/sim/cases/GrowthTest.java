@@ -1,11 +1,11 @@
 package dev.braid.sim.cases;
 
-import dev.braid.knownbugs.KnownBug;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.HeapBudget;
 import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
@@ -54,7 +54,9 @@ class GrowthTest {
     assertThat(shop.seals()).hasSize(seals);
     shop.close();
     assertThat(traffic.deliveriesTo(ledger).worstSecondP99()).isLessThan(Shop.QUIET_MILLIS);
-    assertThat(byLog.values()).as("each has its share").allMatch(sends -> sends > traffic.count() / 6 * 0.55);
+    assertThat(byLog.values())
+        .as("each has its share")
+        .allMatch(sends -> sends > traffic.count() / 6 * 0.55);
   }
 
   @Test

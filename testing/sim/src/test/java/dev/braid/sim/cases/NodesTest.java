@@ -1,12 +1,12 @@
 package dev.braid.sim.cases;
 
-import dev.braid.knownbugs.KnownBug;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static dev.braid.sim.cases.Shop.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
@@ -93,7 +93,10 @@ class NodesTest {
 
   /** It steps down after one timeout, and its followers must not then wait out a second. */
   @Test
-  @KnownBug(value = "deaf-leader-delays-delivery", failure = "actual: 12[0-4]\\d\\.\\d+ to be less than: 1200", sometimes = true)
+  @KnownBug(
+      value = "deaf-leader-delays-delivery",
+      failure = "actual: 12[0-4]\\d\\.\\d+ to be less than: 1200",
+      sometimes = true)
   void aDeafLeaderIsReplacedSoonAfterItStepsDown() {
     assertFailoverWithin(Fault.HEARS_NO_PEER, 1_200);
   }
@@ -104,7 +107,12 @@ class NodesTest {
     shop.run(3);
     traffic.values().forEach(Traffic::stop);
     ledger.awaitCaughtUp();
-    assertThat(traffic.values().stream().mapToDouble(it -> it.deliveriesTo(ledger).longest()).max().orElseThrow()).isLessThan(millis);
+    assertThat(
+            traffic.values().stream()
+                .mapToDouble(it -> it.deliveriesTo(ledger).longest())
+                .max()
+                .orElseThrow())
+        .isLessThan(millis);
   }
 
   @Test

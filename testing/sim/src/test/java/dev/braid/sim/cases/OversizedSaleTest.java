@@ -1,12 +1,12 @@
 package dev.braid.sim.cases;
 
-import dev.braid.knownbugs.KnownBug;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Sent;
@@ -38,7 +38,10 @@ class OversizedSaleTest {
   /** The brokers have room for about 35,000 a second of it. */
   @ParameterizedTest(name = "{0} producers")
   @ValueSource(ints = {6, 100})
-  @KnownBug(value = "sealed-backlog", failure = "other keys. Expecting actual: [56]\\d\\.\\d+ to be less than: 50", sometimes = true)
+  @KnownBug(
+      value = "sealed-backlog",
+      failure = "other keys. Expecting actual: [56]\\d\\.\\d+ to be less than: 50",
+      sometimes = true)
   void itWaitsInItsProducersAndOtherKeysDoNot(int producers) {
     start(producers);
     shop.cluster.nodes().forEach(it -> it.machine().limitCpu(15_000));
@@ -74,7 +77,10 @@ class OversizedSaleTest {
   }
 
   @Test
-  @KnownBug(value = "sale-waits-beside-slow-disks", failure = "actual: 1\\d{3}\\.\\d+ to be less than: 1000", sometimes = true)
+  @KnownBug(
+      value = "sale-waits-beside-slow-disks",
+      failure = "actual: 1\\d{3}\\.\\d+ to be less than: 1000",
+      sometimes = true)
   void aSaleIsNotStarvedForADelayThatItDoesNotCause() {
     start(100);
     sale.rampTo(15_000, 1);
@@ -105,9 +111,11 @@ class OversizedSaleTest {
 
   private void assertThatOthersWereQuiet() {
     assertThat(shop.marks("intake.paced")).isPositive();
-    assertThat(others.acknowledgements().since(began).worstSecondP99()).as("other keys")
+    assertThat(others.acknowledgements().since(began).worstSecondP99())
+        .as("other keys")
         .isLessThan(Shop.QUIET_MILLIS);
-    assertThat(others.deliveriesTo(ledger).since(began).worstSecondP99()).as("other keys")
+    assertThat(others.deliveriesTo(ledger).since(began).worstSecondP99())
+        .as("other keys")
         .isLessThan(Shop.QUIET_MILLIS);
   }
 }

@@ -1,11 +1,11 @@
 package dev.braid.sim.cases;
 
-import dev.braid.knownbugs.KnownBug;
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
@@ -91,7 +91,10 @@ class RepeatedSalesTest {
   }
 
   @Test
-  @KnownBug(value = "sale-in-a-new-lane", failure = "actual: [5-9]\\d\\.\\d+ to be less than: 50", sometimes = true)
+  @KnownBug(
+      value = "sale-in-a-new-lane",
+      failure = "actual: [5-9]\\d\\.\\d+ to be less than: 50",
+      sometimes = true)
   void aSaleIsNoticedInALaneThatHasOnlyJustOpened() {
     double worst = 0;
     for (int seed = 1; seed <= 10; seed++) {
