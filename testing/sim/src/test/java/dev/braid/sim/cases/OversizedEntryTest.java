@@ -50,6 +50,9 @@ class OversizedEntryTest {
   /** Keeps the worker within its allowance of requests. */
   private static final long PACE_NANOS = 15 * MILLISECOND;
 
+  /** A lone worker is believed only after 15 s. */
+  private static final long ALONE_SECONDS = 16;
+
   private final Shop shop = new Shop(3, 1);
   private final List<Sent> payments = new ArrayList<>();
   private SimProducer checkout;
@@ -266,11 +269,12 @@ class OversizedEntryTest {
     }
     Set<Long> ids = lanes.stream().map(LaneInfo::id).collect(Collectors.toSet());
     shop.cluster.nodes().forEach(node -> new Liar(node, ids).report(1));
-    shop.run(5);
+    shop.run(ALONE_SECONDS + 5);
   }
 
   /** A worker that says that 100 sub-keys have failed in each of these lanes, and then goes on. */
   private final class Liar {
+    private final long believedAt = shop.world.now() + ALONE_SECONDS * 1_000 * MILLISECOND;
     private final RawClient client;
     private final Set<Long> lanes;
     private final Map<Long, Reply.Assign> slices = new HashMap<>();
@@ -289,7 +293,7 @@ class OversizedEntryTest {
       client.send(
           new Request.Status(
               topic, "g", id, "w", stamp, true, HandlerHealth.SUCCEEDING, 0, 0, 0, 0, 0, 1 << 20));
-      if (stamp < 20) {
+      if (stamp < 5 * ALONE_SECONDS + 20) {
         shop.world.after(200 * MILLISECOND, () -> report(stamp + 1));
       }
     }
@@ -299,7 +303,8 @@ class OversizedEntryTest {
         slices.put(assign.grant(), assign);
         if (lanes.contains(assign.lane()) && assign.parked().size() < PARKED) {
           Request failed = new Request.Failed(assign.grant(), falseFailureIn(assign));
-          shop.world.after(PACE_NANOS, () -> client.send(failed));
+          long wait = Math.max(PACE_NANOS, believedAt - shop.world.now());
+          shop.world.after(wait, () -> client.send(failed));
         } else if (lanes.contains(assign.lane())) {
           client.send(new Request.Progress(assign.grant(), 1, 1, 1));
         }
