@@ -1251,3 +1251,47 @@ The same reader went on. These, and those in [the first part](#a-second-reading-
 | `MirrorGapsIT.aSwitchAfterARollback…`, `RolledBackDeadLettersTest` | Stricter. They keep their steps and assertions, lose their marks, and gain cases |
 | `CopiedHistoryTest`, `KafkaQuotaIT`, `BridgeIT` | The same steps, moved into methods |
 | The check's A1, which also compares log times | Stricter, and `selftest.py` has a damage for it. **This reader made that change,** and nobody else has read it |
+
+## Since a5a6928b
+
+A model that wrote none of these read them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `CopiedHistoryTest.soIsARedirectedRetry…` | Its mark accepts a pass, since the default seed no longer shows the bug | **Weaker.** The run is deterministic, so it neither shows the bug nor would notice a fix. Run seeds 1 to 4, and mark the failing ones by `cases`, without `sometimes` |
+| `CurrentAnswersTest.aSettingIsNotAnswered…` | Wants silence for 0.5 s, where it wanted the error "yet to adopt" | **Weaker.** An answer is held for 1 s, so a false `Done` at the end of the hold passes. No other test has that error. First assert it of a whole call, with the frames dropped |
+| `StandbyTest` | Waits for the log to adopt the standby before the first write | **Weaker.** The race was a real bug, fixed in 79c68c36 with no test. Only two newer cases can still meet it, by accident. Remove the wait |
+| `OustedNodesTest` | No longer wants a node to say "has all its messages" | **Weaker** on the advice to the operator, and as strict on messages. Assert what each node should say |
+| `GuardedDeleteTest.aSilentLog…` | Watches `closing`, where it compared the directory's version | **Slightly weaker.** A topic that was deleted despite the refusal passes. Assert afterwards that it is there and open |
+| `UnrepairedRollbackTest.soAreADisks…` | Unmarked, and lets the node stop | **Slightly weaker.** It swallows any panic, even a failed invariant. Assert one `WrongFolderException`, and its text |
+| `KnownIssuesTest` | A fixed bug's page may name `clients/test` for its test | **Slightly weaker.** Nothing checks that the case exists. Look for its quoted title in the clients' tests |
+| `repro/writes/Numbers.java` | Accepts `STORED` for a reused number, if the count proves it | Weaker alone, but made good: `ProvedDuplicatesTest` still wants the conflict, under the open bug number-reused-across-logs |
+| `UnrepairedRollbackTest.aForgottenNodes…` | Unmarked. The node stops, and is emptied | As strict on messages, and it checks the stop's text. That the node runs on is given up by design |
+| `OversizedEntryIT` | The liar waits 16 s | As strict. It follows the new rule of 15 s, and all 32 parents must still be parked within the same limit |
+| `SequencesIT` | Retries the stored batch before a new epoch | As strict. The old steps are now refused, which a new case asserts |
+| `ExportTest`, `ExportIT` | Exports vouch | As strict. A vouch turns off only the new doubt, which has its own cases |
+| `ConsumeIT` | Pipes get `--accept-loss` | Stricter: the same assertions, and two more refusals |
+| `MirrorGapsIT` | A mirror's group holds retention, not an archive's | As strict, with one more assertion |
+| `NamedProducerTest` | Wants a duplicate or a conflict, where it allowed a presumption | Stricter |
+| `SimOutbox`, `Outboxes` | Presumes only after "cannot prove", relabels one failure, and offers wrong rows | Stricter. Any conflict of an honest row still fails |
+| `History`, `GroupHistory` | Excuse what a test declares rolled back | As strict. Only the new `RolledBackClientsTest` declares any |
+| `SystemScenario`, `RolledBackDeadLettersTest` | Run in both formats, or across a raise | Stricter, though each seed tells a new story. The case that lost its mark holds only in format 5 |
+| `LateTunnelTest`, `RetiredControllerTest`, `AccessIT`, `OpenBugsIT`, `CopiedHistoryTest.soIsAReplayDuringTheCopy` | Marks, or their `sometimes`, removed | Stricter |
+| `SlowClientsTest`, `ProducerLinksTest`, `HistoryGapsIT`, the rest of `GuardedDeleteTest` | Harder workloads, a time compared in place of a phrase, a kill after the check that writes wait | As strict or stricter |
+| `FramesTest`, `GoldenBytesTest`, `bytes-4.txt` | Round trips in the newest format. A frozen file is never rewritten, and gains one line | As strict or stricter |
+| `ReleasedApiTest` | Guards a5a6928b, not 5e4459dc | As strict for the last release. Each dropped constructor is listed as broken |
+| `read-skips-a-lane-without-a-manifest` | Sets up even if the lane is kept | As strict. Its verdict is unchanged, and a retired lane is judged as before |
+| Rigs of the check, of `repro` and of the scripts | `consume` writes to a file. Two imports, and another card number | As strict |
+| `Load`, `NextRelease`, `RollingUpgradeIT`, `ViewsTest`, `SimAdmin`, `SimCluster`, frame filters, fixtures | Own topic's lanes only, a majority's reports, kinds behind the format mark, new signatures | As strict |
+| The system tests' and slow tests' runners | More at once | As strict on safety. A crowded host makes `PromisesIT` likelier to skip or excuse a promise of time |
+| Every `@KnownBug`, `PromisesIT`, `SlowLedgerIT` | A mark accepts only its own `failure`, and safety is judged apart | Stricter. Some patterns are only AssertJ's stock words (`RetiredControllerTest`, `InterruptedMergeTest`, `SnapshotAmongStrangersTest`, `OversizedEntryTest`): name those assertions with `as` |
+| `SeedsTest` | Seeds 511 and 831 leave the campaign's verdict for marked tests | **Weaker,** though listed as open bugs. Two stops are accepted, and those runs end before their last checks. The first did not show on a5a6928b. Fix them, and drop the filter |
+| `NodesTest.aDeafLeader…` | A new mark accepts up to 1,250 ms, where the limit is 1,200 | **Weaker,** and it may be a regression: 3 seeds of 100, against none of 200 on a5a6928b. Fix it, and unmark |
+| `FewSegmentsFreeTest.soDoThose…` | A new mark with `sometimes`, on all three cases | **Weaker.** The stop that it guards against is now accepted in every case. Mark only the failing ones by `cases`, without `sometimes` |
+| `GrowthTest`, `OversizedSaleTest` (two), `RepeatedSalesTest` | New marks with `sometimes` accept a share of 0.45 (was 0.55), 70 and 100 ms (50), and 2 s (1) | **Weaker:** in effect wider limits, though bounded, listed, and missed by a5a6928b too on other seeds. The runs are deterministic, so use `cases`, without `sometimes` |
+| `ConsumeIT.whatIsLeftInAPipe…` | A sound reader follows each dead one | **Weaker.** The workload changed after a failure. Three deaths in a row are no longer tried, and three lines may be lost, not one. Keep that case too, and judge it by each sub-key's order |
+| `OversizedEntryTest` | The liar waits 16 s | As strict. It has as long to lie as before, and had come to park nothing |
+| `ClientTrustIT` | A second case, which is marked | As strict. The old case is unchanged, and unmarked |
+| `ConsumeIT`'s retrying program, `small-reasons.sh` | `--idle 20s`; no automatic splitting of a topic that is split by hand | As strict. All must still be handled, and the split must still succeed |
+
+Afterwards the six marks that depend on a seed lost `sometimes`, `CurrentAnswersTest` watches for 3 s, `GuardedDeleteTest` wants the topic to survive, and `StandbyTest` has a case with no wait. The reader has not seen those changes. Its other requests are open.

@@ -20,4 +20,4 @@ None has been tried.
 
 ## Test
 
-`NodesTest.aDeafLeaderIsReplacedSoonAfterItStepsDown`. Its mark accepts a pass, since the result depends on `-Dbraid.seed`.
+`NodesTest.aDeafLeaderIsReplacedSoonAfterItStepsDown`. The result depends on `-Dbraid.seed`, so one pass proves no fix.

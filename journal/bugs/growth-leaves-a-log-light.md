@@ -20,4 +20,4 @@ One attempt did not help.
 
 ## Test
 
-`GrowthTest.addedNodesLeadTheirShareOfTheTrafficAndThenNothingMoves`. Its mark accepts a pass, since the result depends on `-Dbraid.seed`.
+`GrowthTest.addedNodesLeadTheirShareOfTheTrafficAndThenNothingMoves`. The result depends on `-Dbraid.seed`, so one pass proves no fix.

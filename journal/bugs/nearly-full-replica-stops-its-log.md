@@ -20,4 +20,4 @@ None has been tried.
 
 ## Test
 
-`FewSegmentsFreeTest.soDoThoseOfANodeThatWasNearlyFullBeforeItWentDown`. Its mark accepts a pass, since the result depends on `-Dbraid.seed`.
+`FewSegmentsFreeTest.soDoThoseOfANodeThatWasNearlyFullBeforeItWentDown`. The result depends on `-Dbraid.seed`, so one pass proves no fix.

@@ -20,4 +20,4 @@ None has been tried.
 
 ## Test
 
-`RepeatedSalesTest.aSaleIsNoticedInALaneThatHasOnlyJustOpened`. Its mark accepts a pass, since the result depends on `-Dbraid.seed`.
+`RepeatedSalesTest.aSaleIsNoticedInALaneThatHasOnlyJustOpened`. The result depends on `-Dbraid.seed`, so one pass proves no fix.

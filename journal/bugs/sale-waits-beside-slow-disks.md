@@ -20,4 +20,4 @@ None has been tried.
 
 ## Test
 
-`OversizedSaleTest.aSaleIsNotStarvedForADelayThatItDoesNotCause`. Its mark accepts a pass, since the result depends on `-Dbraid.seed`.
+`OversizedSaleTest.aSaleIsNotStarvedForADelayThatItDoesNotCause`. The result depends on `-Dbraid.seed`, so one pass proves no fix.

@@ -52,7 +52,7 @@ class FewSegmentsFreeTest {
   @KnownBug(
       value = "nearly-full-replica-stops-its-log",
       failure = "has yet to adopt the change",
-      sometimes = true)
+      cases = "0, false")
   void soDoThoseOfANodeThatWasNearlyFullBeforeItWentDown(int seconds, boolean elections) {
     start(1);
     cluster.admin().createTopic("payments", 6, FIXED);

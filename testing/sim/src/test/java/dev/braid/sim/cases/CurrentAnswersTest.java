@@ -117,7 +117,7 @@ class CurrentAnswersTest {
             .always();
     List<Result> answers = new ArrayList<>();
     shop.admin.start(change, answers::add);
-    shop.run(0.5);
+    shop.run(3); // Beyond the time for which an answer is held.
     assertThat(answers).isEmpty();
 
     unheard.disarm();

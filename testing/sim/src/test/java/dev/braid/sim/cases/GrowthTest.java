@@ -31,7 +31,7 @@ class GrowthTest {
   /** Twelve lanes have all the traffic, and sixty of another topic have none. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  @KnownBug(value = "growth-leaves-a-log-light", failure = "each has its share", sometimes = true)
+  @KnownBug(value = "growth-leaves-a-log-light", failure = "each has its share", cases = "1")
   void addedNodesLeadTheirShareOfTheTrafficAndThenNothingMoves(long seed) {
     Shop shop = new Shop(seed, 3, 12, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT);
     shop.admin.createTopic("idle", 60, TopicSettings.DEFAULT);

@@ -96,6 +96,7 @@ class GuardedDeleteTest {
         .always();
 
     assertThat(callWithTheTopicOpen(TOPIC)).asString().contains("did not answer");
+    assertThat(shop.admin.view().topic(Shop.TOPIC)).isPresent();
   }
 
   private Result callWithTheTopicOpen(Operation delete) {

@@ -95,8 +95,7 @@ class NodesTest {
   @Test
   @KnownBug(
       value = "deaf-leader-delays-delivery",
-      failure = "actual: 12[0-4]\\d\\.\\d+ to be less than: 1200",
-      sometimes = true)
+      failure = "actual: 12[0-4]\\d\\.\\d+ to be less than: 1200")
   void aDeafLeaderIsReplacedSoonAfterItStepsDown() {
     assertFailoverWithin(Fault.HEARS_NO_PEER, 1_200);
   }

@@ -41,7 +41,7 @@ class OversizedSaleTest {
   @KnownBug(
       value = "sealed-backlog",
       failure = "other keys. Expecting actual: [56]\\d\\.\\d+ to be less than: 50",
-      sometimes = true)
+      cases = "6")
   void itWaitsInItsProducersAndOtherKeysDoNot(int producers) {
     start(producers);
     shop.cluster.nodes().forEach(it -> it.machine().limitCpu(15_000));
@@ -79,8 +79,7 @@ class OversizedSaleTest {
   @Test
   @KnownBug(
       value = "sale-waits-beside-slow-disks",
-      failure = "actual: 1\\d{3}\\.\\d+ to be less than: 1000",
-      sometimes = true)
+      failure = "actual: 1\\d{3}\\.\\d+ to be less than: 1000")
   void aSaleIsNotStarvedForADelayThatItDoesNotCause() {
     start(100);
     sale.rampTo(15_000, 1);

@@ -91,10 +91,7 @@ class RepeatedSalesTest {
   }
 
   @Test
-  @KnownBug(
-      value = "sale-in-a-new-lane",
-      failure = "actual: [5-9]\\d\\.\\d+ to be less than: 50",
-      sometimes = true)
+  @KnownBug(value = "sale-in-a-new-lane", failure = "actual: [5-9]\\d\\.\\d+ to be less than: 50")
   void aSaleIsNoticedInALaneThatHasOnlyJustOpened() {
     double worst = 0;
     for (int seed = 1; seed <= 10; seed++) {

@@ -3,11 +3,13 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
+import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.HistoryStamp;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
@@ -53,6 +55,21 @@ class StandbyTest {
         .isEqualTo(70);
     assertThat(shop.marks("intake.saved_bytes"))
         .isEqualTo(copyFor(lane(), 0, 70).records().stream().mapToLong(it -> it.length()).sum());
+  }
+
+  @Test
+  void aNewStandbyIsNotDenied() {
+    shop.cluster
+        .aim()
+        .atPeerFrame(
+            frame ->
+                PeerMessage.CODEC.kindOf(frame.bytes()) == PeerMessage.OfLog.class
+                    && PeerMessage.CODEC.decode(frame.bytes()) instanceof PeerMessage.OfLog it
+                    && it.log() != Ids.CONTROLLER_LOG)
+        .hold(Duration.ofMillis(50).toNanos())
+        .always();
+    shop.admin.createTopic(STANDBY, 1, TopicSettings.DEFAULT);
+    assertThat(write(copyFor(lane(), 0, 50))).isEqualTo(new Result.Written());
   }
 
   @Test
