@@ -24,3 +24,5 @@ These scripted tests pass on the default seed, and fail on a5a6928b with another
 | `ReliefTest.lanesThatWereShedStayAwayWhileTheirLoadLastsAndThenGoHome` | 2 of 30 |
 
 `RetiredControllerTest.theyAcknowledgeNothing` and the set-up of `LostChangeTest` each failed on one commit, and passed on later ones. Neither was traced.
+
+`LostNewsIT` passed on a5a6928b, and now two of its cases could not set up. In `lost-with-the-controller nodes`, no message reached an added node's log in ten tries. In `log-reopens-without-a-node`, no message was saved after the rollback. Either may be a regression.
