@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /** Runs ordinary seeds on a {@link Mutant}, in order, until one finds its bug. */
 final class Hunt {
-  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  /** Most bugs show in the first few seeds, and a seed that has begun runs to its end. */
+  private static final int CORES = Math.min(12, Runtime.getRuntime().availableProcessors());
 
   private final BiFunction<Boolean, Long, String> mutated;
   private final boolean logOnly;
