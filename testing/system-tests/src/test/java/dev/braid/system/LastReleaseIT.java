@@ -28,6 +28,10 @@ import org.junit.jupiter.api.io.TempDir;
 class LastReleaseIT {
   private static final int RELEASED_FORMAT = 4;
   private static final List<String> TODAY = List.of("-cp", Launch.DEFAULT.classpath());
+  private static final List<String> TOPICS = List.of(Load.TOPIC, OldClients.TOPIC);
+
+  /** In the released format, a log that has shed a lane refuses merges by hand for minutes. */
+  private static final TopicSettings BY_HAND = TopicSettings.DEFAULT.withSplitting(false);
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @TempDir private Path folder;
@@ -53,10 +57,10 @@ class LastReleaseIT {
             .withSettings(Map.of("segment-bytes", "512KiB", "grpc", "on"))
             .withJvmFlags(id -> releases.getOrDefault(id, old)));
     commands.environment.put("BRAID_SEEDS", cluster.seeds());
-    cluster.admin.createTopic(OldClients.TOPIC, 3, TopicSettings.DEFAULT);
+    cluster.admin.createTopic(OldClients.TOPIC, 3, BY_HAND);
 
     try (OldClients clients = new OldClients(released, folder, cluster);
-        Load load = new Load(cluster.braid)) {
+        Load load = new Load(cluster.braid, BY_HAND)) {
       awaitProgress =
           () -> {
             load.awaitProgress();
@@ -73,6 +77,7 @@ class LastReleaseIT {
 
       Wait.until(() -> commands.text("cluster upgrade"));
       cluster.awaitFormat(Format.CURRENT);
+      TOPICS.forEach(topic -> cluster.admin.alterTopic(topic, TopicSettings.DEFAULT));
       splitAndMerge();
       roll(1, TODAY);
 
@@ -108,12 +113,11 @@ class LastReleaseIT {
   }
 
   private void splitAndMerge() {
-    List<String> topics = List.of(Load.TOPIC, OldClients.TOPIC);
-    for (String topic : topics) {
+    for (String topic : TOPICS) {
       insist(() -> cluster.admin.splitLane(openLanes(topic).getFirst().id(), 3));
     }
     awaitProgress.run();
-    topics.forEach(topic -> insist(() -> mergeFirstFamily(openLanes(topic))));
+    TOPICS.forEach(topic -> insist(() -> mergeFirstFamily(openLanes(topic))));
     awaitProgress.run();
   }
 

@@ -56,8 +56,12 @@ final class Load implements AutoCloseable {
   private volatile boolean sending = true;
 
   Load(Braid braid) {
+    this(braid, TopicSettings.DEFAULT);
+  }
+
+  Load(Braid braid, TopicSettings settings) {
     admin = braid.admin();
-    admin.createTopic(TOPIC, LANES, TopicSettings.DEFAULT);
+    admin.createTopic(TOPIC, LANES, settings);
     ProducerOptions patient = ProducerOptions.DEFAULT.withDeadline(Wait.LIMIT);
     producers = Stream.generate(() -> braid.producer(TOPIC, patient)).limit(PRODUCERS).toList();
     workers =
