@@ -16,8 +16,8 @@ A frozen lane waits until the merge's home log commits it or calls it off, and t
 ## Why it is open
 
 A log that cannot reach the home log cannot know whether the merge was committed. If it was, the child may be taking writes, so a parent that thawed by a timeout could reorder them.
-A leader could confirm its majority before it freezes anything. That would have spared this write, but only narrows the window, and was not built.
+A leader now commits an entry before it freezes anything, which would have spared this write. That costs a merge one commit, during which nothing waits. What is left is a majority that is lost in the two commits for which the lanes are frozen.
 
 ## Test
 
-`InterruptedMergeTest.aHomeLogsOutageHoldsNoWriteToAnotherLog`. It failed on seeds 1 to 3, and its control, with no merge, passed.
+`InterruptedMergeTest.aHomeLogsOutageHoldsNoWriteToAnotherLog`. It failed on seeds 1 to 3, and its control, with no merge, passed. `aLeaderThatHasJustLostItsMajorityFreezesNothing` guards the first case.

@@ -71,7 +71,7 @@ public final class ManualSeals {
                 Result.Failed.of(
                     Problem.Code.INVALID,
                     why + ": merge some, delete a topic or group, or add nodes")),
-        () -> sealer.begin(plan, child -> done.accept(resultOf(operation, child))));
+        () -> sealer.begin(plan, true, child -> done.accept(resultOf(operation, child))));
   }
 
   private Optional<String> objectionTo(Plan plan, Tenant tenant) {

@@ -38,10 +38,20 @@ final class MoveAdmission {
     tooMuchAt = context.nanos();
   }
 
-  /** Lanes ask together, as they fall quiet together, so each that is let in counts at once. */
+  /** So that lanes do not bounce, the log stays well short of what was last too much for it. */
   boolean admit(double messagesPerSecond) {
-    double load = logMessagesPerSecond.getAsDouble() + arriving;
     double ceiling = tooMuch / 2 * (1 + (double) (context.nanos() - tooMuchAt) / FORGETTING_NANOS);
+    return admitUpTo(ceiling, messagesPerSecond);
+  }
+
+  /** An operator is refused only for how busy the log is now. */
+  boolean admitByHand(double messagesPerSecond) {
+    return admitUpTo(Double.POSITIVE_INFINITY, messagesPerSecond);
+  }
+
+  /** Lanes ask together, as they fall quiet together, so each that is let in counts at once. */
+  private boolean admitUpTo(double ceiling, double messagesPerSecond) {
+    double load = logMessagesPerSecond.getAsDouble() + arriving;
     if (delay.wasBehindLately()
         || load > BUSY_LOG * context.tuning().laneMessagesPerSecond()
         || (load + messagesPerSecond > ceiling && messagesPerSecond > TRICKLE * ceiling)) {

@@ -213,6 +213,27 @@ class InterruptedMergeTest {
     assertThat(shop.world.runUntil(producer.send(HOT, order)::isSaved, 5 * SECOND)).isTrue();
   }
 
+  @Test
+  void aLeaderThatHasJustLostItsMajorityFreezesNothing() {
+    holdASale();
+    int home = shop.startingLanes.getFirst().log();
+    SimNode leader = shop.cluster.leaderOf(home);
+    List<SimNode> followers = nodesOf(home).filter(it -> it != leader).toList();
+    shop.cluster
+        .aim()
+        .atLogLine("sealing: kind=MERGE", _ -> followers.forEach(it -> it.machine().pause()));
+    boolean[] asked = {false};
+    at(Step.FREEZING, () -> asked[0] = true);
+    shop.cluster.await("the merge", followers.getFirst().machine()::isPaused);
+    shop.run(2);
+
+    assertThat(asked[0]).as("another log was asked to freeze its lanes").isFalse();
+    followers.forEach(it -> it.machine().resume());
+    shop.run(20);
+    shop.close();
+    assertThat(shop.hasItsStartingRanges()).isTrue();
+  }
+
   private Stream<SimNode> nodesOf(int log) {
     return shop.admin.view().logs().stream()
         .filter(it -> it.id() == log)

@@ -166,6 +166,27 @@ class ReliefTest {
     assertThat(shop.marks("seal.move")).as("of 6,000 a second each").isEqualTo(6);
   }
 
+  @Test
+  void aLogThatHasShedAndRecoveredTakesALaneThatAnOperatorMoves() {
+    start(new Shop(3, 3 * 4), 10);
+    int home = shop.startingLaneOf("hot").log();
+    List<String> keys = aKeyForEachLaneOfOneLog();
+    from(shop.merchants(keys)).at(3_000);
+    shop.run(5);
+    shop.cluster.nodes().forEach(it -> it.machine().narrow(1_000_000, 1 << 30));
+    shop.run(7);
+    assertThat(shop.marks("seal.relief")).isPositive();
+    List<LaneInfo> shed =
+        keys.stream()
+            .flatMap(key -> shop.lanesOf(key).stream())
+            .filter(lane -> lane.log() != home)
+            .toList();
+
+    assertThat(shed).isNotEmpty();
+    shed.forEach(lane -> assertThat(shop.admin.move(lane.id(), home).log()).isEqualTo(home));
+    shop.close();
+  }
+
   /** Until it ends, its lane's heaviest key is held back, and its log sheds nothing else. */
   @Test
   void aMoveThatIsDeclinedEndsAtOnce() {
