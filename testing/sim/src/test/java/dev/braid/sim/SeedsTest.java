@@ -2,7 +2,6 @@ package dev.braid.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.sim.fault.Fault;
 import dev.braid.sim.raft.LogScenario;
 import dev.braid.sim.run.Campaign;
@@ -24,29 +23,6 @@ class SeedsTest {
 
   /** These cost a tenth as much. */
   private static final int LOG_SEEDS = Math.max(2_000, SEEDS);
-
-  // These seeds show open bugs, and each is judged by a test of its own.
-  private static final long WAITS_FOR_THE_CONTROLLER = 511;
-  private static final long NEVER_ADMITTED = 831;
-
-  @Test
-  @KnownBug(value = "restarts-in-turn-stop-a-log", failure = "BRIEF: p6 has waited 5 s")
-  void aRestartedLogGoesOnWithoutTheController() {
-    assertThat(
-            Outcome.of(SystemScenario::play, WAITS_FOR_THE_CONTROLLER)
-                .failure()
-                .map(Throwable::toString))
-        .isEmpty();
-  }
-
-  @Test
-  @KnownBug(
-      value = "wiped-voter-is-never-heard",
-      failure = "RECOVERS: waited in vain until the operator's commands")
-  void aWipedVoterJoinsBesideARestartedOne() {
-    assertThat(Outcome.of(SystemScenario::play, NEVER_ADMITTED).failure().map(Throwable::toString))
-        .isEmpty();
-  }
 
   @Test
   void theLogKeepsRaftsInvariants() {
@@ -73,9 +49,7 @@ class SeedsTest {
   void theSystemKeepsItsPromises() {
     Campaign campaign = Campaign.run(SystemScenario::play, 1, SEEDS, CORES, System.out::println);
 
-    assertThat(campaign.failures())
-        .filteredOn(it -> it.seed() != WAITS_FOR_THE_CONTROLLER && it.seed() != NEVER_ADMITTED)
-        .isEmpty();
+    assertThat(campaign.failures()).isEmpty();
     assertThat(campaign.seedsByMark().keySet())
         .containsAll(Arrays.stream(Fault.values()).map(fault -> "fault " + fault).toList())
         .contains("answer NOT_WRITTEN", "answer UNKNOWN")

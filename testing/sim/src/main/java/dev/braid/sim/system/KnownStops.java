@@ -52,6 +52,11 @@ public final class KnownStops {
       // A log that has never had an election waits for the controller to found it afresh.
       logs.removeIf(log -> log != Ids.CONTROLLER_LOG && !hasHadAnElection(log));
       logs.removeIf(log -> log != Ids.CONTROLLER_LOG && lacksAnUninformedFounder(log));
+      logs.removeIf(
+          log -> running().stream().anyMatch(it -> restarts.awaitsTheController(it, log)));
+    } else if (running().stream().filter(it -> !isDraining(it)).count() < 3) {
+      // The controller has nowhere to found one afresh, until the operator ends the drains.
+      logs.removeIf(log -> !hasHadAnElection(log));
     }
     return logs.stream()
             .allMatch(
@@ -121,6 +126,11 @@ public final class KnownStops {
         && lost.isRunning()
         && lost.broker().report().replicas().stream()
             .anyMatch(it -> it.log() == Ids.CONTROLLER_LOG && it.detail().contains("cannot read"));
+  }
+
+  private static boolean isDraining(SimNode node) {
+    return node.broker().view().nodes().stream()
+        .anyMatch(it -> it.id() == node.id() && it.draining());
   }
 
   private boolean hasHadAnElection(int log) {

@@ -11,6 +11,7 @@ import dev.braid.sim.fault.Nemesis;
 import dev.braid.sim.world.SimNetwork;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -26,10 +27,12 @@ import java.util.stream.Stream;
 /**
  * Recognises the open bug restart-beside-an-outage, and nothing else: a node has restarted, has had
  * no chance since to hear from all of a log's replicas, and waits for one that is out of its reach.
- * No pledge should have spared it that wait.
+ * No pledge should have spared it that wait. It also recognises restart-without-a-controller.
  */
 final class Restarts {
   static final String BUG = "restart-beside-an-outage";
+
+  static final String WITHOUT_A_CONTROLLER = "restart-without-a-controller";
 
   static final long LOOK_NANOS = 100 * MILLISECOND;
 
@@ -55,6 +58,9 @@ final class Restarts {
   /** For each process that began with a restart, the nodes that it could hear at each look. */
   private final Map<Broker, List<Set<Integer>>> looks = new IdentityHashMap<>();
 
+  /** For the same, at how many looks in a row the controller led within its reach, until enough. */
+  private final Map<Broker, Integer> looksAtTheController = new IdentityHashMap<>();
+
   Restarts(SimCluster cluster, Nemesis nemesis) {
     this.cluster = cluster;
     this.nemesis = nemesis;
@@ -65,6 +71,7 @@ final class Restarts {
 
   private void look() {
     looks.keySet().retainAll(cluster.nodes().stream().map(SimNode::broker).toList());
+    looksAtTheController.keySet().retainAll(looks.keySet());
     pledges.look();
     seen.addAll(cluster.nodes());
     for (SimNode node : cluster.nodes()) {
@@ -76,6 +83,10 @@ final class Restarts {
       }
       if (node.hasRestarted()) {
         looks.computeIfAbsent(node.broker(), _ -> new ArrayList<>()).add(inReachOf(node));
+      }
+      if (hasYetToAskTheController(node)) {
+        int inARow = looksAtTheController.getOrDefault(node.broker(), 0);
+        looksAtTheController.put(node.broker(), reachesTheController(node) ? inARow + 1 : 0);
       }
     }
     cluster.world().after(LOOK_NANOS, this::look);
@@ -101,6 +112,39 @@ final class Restarts {
         .flatMap(info -> info.replicas().stream())
         .forEach(replica -> awaited.add(replica.node()));
     return !hasHadInReach(node, awaited);
+  }
+
+  /**
+   * Most of the log's voters have restarted, and have had no chance since to ask the controller.
+   * That is out of this node's reach, and on none of the log's nodes. A replica says that it waits.
+   */
+  boolean awaitsTheController(SimNode node, int log) {
+    List<SimNode> voters = votersOf(node, log);
+    return 2 * voters.stream().filter(this::hasYetToAskTheController).count() > voters.size()
+        && Collections.disjoint(voters, votersOf(node, Ids.CONTROLLER_LOG))
+        && !reachesTheController(node)
+        && voters.stream()
+            .filter(SimNode::isRunning)
+            .flatMap(it -> it.broker().report().replicas().stream())
+            .anyMatch(it -> it.log() == log && it.detail().endsWith("hear from the controller"));
+  }
+
+  private List<SimNode> votersOf(SimNode asked, int log) {
+    return asked.broker().view().log(log).stream()
+        .flatMap(it -> it.voters().stream())
+        .flatMap(voter -> cluster.nodes().stream().filter(it -> it.id() == voter.node()))
+        .toList();
+  }
+
+  private boolean hasYetToAskTheController(SimNode node) {
+    return node.hasRestarted()
+        && looksAtTheController.getOrDefault(node.broker(), 0) < LOOKS_TO_REJOIN;
+  }
+
+  private boolean reachesTheController(SimNode node) {
+    Set<Integer> inReach = inReachOf(node);
+    return cluster.nodes().stream()
+        .anyMatch(it -> inReach.contains(it.id()) && it.leads(Ids.CONTROLLER_LOG));
   }
 
   /** One that has joined on a pledge may lack entries that only the pledger has. */

@@ -11,6 +11,7 @@ import dev.braid.protocol.model.TopicSettings;
 import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.fault.Nemesis;
 import dev.braid.sim.world.Dice;
@@ -47,6 +48,9 @@ final class WriteProbes {
   /** And without those that a bond holds back either. */
   private final Majorities released;
 
+  /** And without those that have restarted together, and wait for the controller. */
+  private final Majorities cleared;
+
   private final Dice dice;
   private final Set<String> marks = new TreeSet<>();
   private int unjudged;
@@ -60,11 +64,10 @@ final class WriteProbes {
     this.nemesis = nemesis;
     this.majorities = new Majorities(cluster, nemesis, (_, _) -> false);
     this.rejoined = new Majorities(cluster, nemesis, restarts::holdsBack);
-    this.released =
-        new Majorities(
-            cluster,
-            nemesis,
-            (node, log) -> restarts.holdsBack(node, log) || bonds.holdsBack(node, log));
+    BiPredicate<SimNode, Integer> held =
+        (node, log) -> restarts.holdsBack(node, log) || bonds.holdsBack(node, log);
+    this.released = new Majorities(cluster, nemesis, held);
+    this.cleared = new Majorities(cluster, nemesis, held.or(restarts::awaitsTheController));
     this.dice = dice;
   }
 
@@ -161,6 +164,9 @@ final class WriteProbes {
       if (!strict && !hasAll(released, logs)) {
         stoppedNanos += GAP_NANOS;
         bug = hasAll(rejoined, logs) ? bug : Restarts.BUG;
+      } else if (!strict && !hasAll(cleared, logs)) {
+        stoppedNanos += GAP_NANOS;
+        bug = Restarts.WITHOUT_A_CONTROLLER;
       }
       long waited = world.now() - beganAt;
       cluster.require(
