@@ -23,6 +23,6 @@ These scripted tests pass on the default seed, and fail on a5a6928b with another
 | `FullBufferTest.oneThatTakesTheWholeBufferDelaysNoOtherKey` | 2 of 40 |
 | `ReliefTest.lanesThatWereShedStayAwayWhileTheirLoadLastsAndThenGoHome` | 2 of 30 |
 
-`RetiredControllerTest.theyAcknowledgeNothing` and the set-up of `LostChangeTest` each failed on one commit, and passed on later ones. Neither was traced.
+The set-up of `LostChangeTest` failed on one commit, and passed on later ones. It was not traced.
 
 `LostNewsIT` passed on a5a6928b, and now two of its cases could not set up. In `lost-with-the-controller nodes`, no message reached an added node's log in ten tries. In `log-reopens-without-a-node`, no message was saved after the rollback. Either may be a regression.

@@ -52,6 +52,10 @@ final class RetirementCheck {
     return fork == null && node.nanos() >= waitUntil;
   }
 
+  boolean hasFailed() {
+    return fork != null;
+  }
+
   void onControllerMoved(int leader, PeerMessage.Update later) {
     if (later.clusterId() != node.metadata().clusterId() || later.image().isEmpty()) {
       return;
