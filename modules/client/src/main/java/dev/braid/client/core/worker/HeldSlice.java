@@ -126,6 +126,12 @@ final class HeldSlice {
     assign.failed().forEach(it -> failed.put(it.offset(), it));
   }
 
+  boolean isOf(Reply.Assign other) {
+    return assign.lane() == other.lane()
+        && assign.group() == other.group()
+        && assign.range().equals(other.range());
+  }
+
   /** The failures under earlier grants. */
   int earlierAttemptsAt(long offset) {
     FailedAttempts earlier = failed.isEmpty() ? null : failed.get(offset);

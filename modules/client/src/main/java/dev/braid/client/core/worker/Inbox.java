@@ -241,6 +241,13 @@ public final class Inbox {
     }
     HeldSlice slice =
         slices.computeIfAbsent(assign.grant(), grant -> new HeldSlice(assign, clock.nanos()));
+    if (!slice.isOf(assign)) {
+      // A log that has gone back has used the grant again, so the slice's offsets must not reach
+      // it.
+      giveUp(node, new Request.Return(assign.grant(), 0));
+      advance(slice, HeldSlice.State.STOPPING);
+      return;
+    }
     slice.node = node;
     slice.onAssigned();
     slice.copiedTo = copies ? slice.handled() : slice.copiedTo;

@@ -30,6 +30,18 @@ class InboxTest {
   private Inbox inbox = withBatchesOf(1);
 
   @Test
+  void aGrantThatComesAgainForAnotherLaneIsReturnedWithNothingHandled() {
+    deliverOneMessage();
+    inbox.succeed(inbox.begin());
+    reports.clear();
+
+    inbox.assign(NODE, new Reply.Assign(GRANT, 1, 2, Range.ALL, 0, 0, 0, List.of()));
+    pass(SECOND);
+
+    assertThat(reports).containsOnly(new Request.Return(GRANT, 0));
+  }
+
+  @Test
   void aCallThatTimedOutInTheQueueIsNotMadeAfterItsSliceIsReturned() {
     deliverOneMessage();
     HandlerCall queued = inbox.begin();
