@@ -120,5 +120,6 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A fresh machine](fresh-machine.md): every command in the docs, as a newcomer would run it
 - [The independent audit](audit.md), and [changes to fault tests](test-changes.md)
 - [Commands that are late, misdirected or answered by a deposed leader](commands.md)
+- [Invariants that catch the next fault](invariants.md)
 - [What the documents admitted](admitted.md), and [leads that nobody has shown](leads.md)
 - [Tests of real processes on a busy machine](steady-ci.md)

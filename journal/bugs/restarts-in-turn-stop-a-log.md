@@ -1,6 +1,6 @@
 # restarts-in-turn-stop-a-log
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester (a model)
 
@@ -18,11 +18,19 @@ That breaks D12, G5.5 and B14. It goes beyond the recorded cost of 38f8b40f, whi
 
 ## Cause
 
-By reading: `MembersCheck.review` renews `cleared` only if `replica.keepingUp()` has all the other voters, and that list is empty on a follower. A follower asks the controller only once it has counted two restarts.
-So it carries one restart for ever, however long the controller was up afterwards, and the next one makes it wait. A follower that first asked before it knew every epoch probably begins with one.
+`MembersCheck` counts the voters that have restarted since it last cleared them. Only a leader cleared them by itself, and a follower asked the controller only once it had counted two.
+So a follower carried one restart for ever. A replica that restarted while the controller was down had cleared nobody, and could never lead.
+
+## Fix
+
+A replica now asks the controller after one restart, if that answers. In format 5 it also asks its peers which processes they have cleared. That is a lasting fact about a process, so anyone may pass it on.
+
+Nodes that restart together [still wait](restart-without-a-controller.md).
+
+## Cost
+
+One message of format 5. While a restart is uncleared, each replica sends it to its peers five times a second. Until `cluster upgrade`, a second restart within one outage of the controller may still stop the log.
 
 ## Test
 
-`testing/repro/suspects/restarts-in-turn-stop-a-log`
-
-`SeedsTest.aRestartedLogGoesOnWithoutTheController` shows the same wait after all of a log's nodes lose power together.
+`RestartsInTurnTest`; on real processes, `testing/repro/suspects/restarts-in-turn-stop-a-log`.

@@ -2,20 +2,26 @@ package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.log.Epochs;
+import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.port.Clock;
 import java.util.List;
 
 /**
  * Keeps old disks from serving a log that has left them. That takes a restart of most of its
  * voters. After one, a replica serves only once a quorum read of the controller still lists it.
+ *
+ * <p>Single restarts must not add up to that. So each new process is cleared as soon as it can be:
+ * by the controller, by a leader that all follow, or by a peer that has heard either.
  */
 final class MembersCheck {
+  private static final long ASK_PEERS_NANOS = 200 * Clock.MILLISECOND;
+
   private final NodeContext node;
-  private final int log;
-  private final ReplicaId self;
+  private final ReplicaContext context;
   private final Replica replica;
   private final Epochs epochs;
 
@@ -26,11 +32,11 @@ final class MembersCheck {
   private boolean vouched;
   private boolean asking;
   private boolean unanswered;
+  private long askPeersAt = Long.MIN_VALUE;
 
   MembersCheck(NodeContext node, ReplicaContext context, Replica replica) {
     this.node = node;
-    this.log = context.log();
-    this.self = context.self();
+    this.context = context;
     this.replica = replica;
     this.epochs = context.epochs();
   }
@@ -45,7 +51,7 @@ final class MembersCheck {
   }
 
   /** Says whether the replica may serve. Call it at each tick. */
-  boolean review(LinearizableReads reads) {
+  boolean review(LinearizableReads reads, boolean controllerAnswers) {
     List<ReplicaId> voters = replica.voters();
     long restarted =
         voters.stream().filter(it -> Epochs.find(it, cleared) != epochs.of(it)).count();
@@ -55,13 +61,38 @@ final class MembersCheck {
         || (vouched && replica.leader() != Ids.NO_NODE)) {
       cleared = epochs.all();
       vouched = false;
-    } else if (!passed && !asking) {
-      List<Epochs.Latest> asked = epochs.all();
-      asking = true;
-      reads.await(() -> onRead(asked), this::onUnanswered);
+    } else if (!passed || (restarted > 0 && !needsNone(voters))) {
+      askPeers(voters);
+      if (!asking && (!passed || controllerAnswers)) {
+        List<Epochs.Latest> asked = epochs.all();
+        asking = true;
+        reads.await(() -> onRead(asked), this::onUnanswered);
+      }
     }
     unanswered &= !passed;
     return passed;
+  }
+
+  private void askPeers(List<ReplicaId> voters) {
+    if (node.nanos() >= askPeersAt && node.format().get() >= LogMessage.Aside.FORMAT) {
+      askPeersAt = node.nanos() + ASK_PEERS_NANOS;
+      voters.stream()
+          .filter(it -> !it.equals(context.self()))
+          .forEach(it -> context.send(it, new LogMessage.Cleared(cleared, true)));
+    }
+  }
+
+  void hear(ReplicaId from, LogMessage.Cleared its) {
+    clear(its.epochs());
+    if (its.wantsAnswer()) {
+      context.send(from, new LogMessage.Cleared(cleared, false));
+    }
+  }
+
+  private void clear(List<Epochs.Latest> more) {
+    cleared =
+        epochs.all().stream().filter(it -> cleared.contains(it) || more.contains(it)).toList();
+    node.loop().execute(replica::reconsiderServing);
   }
 
   /**
@@ -82,10 +113,12 @@ final class MembersCheck {
   }
 
   private void onRead(List<Epochs.Latest> asked) {
-    if (node.metadata().log(log).filter(it -> it.replicas().contains(self)).isPresent()) {
+    if (node.metadata()
+        .log(context.log())
+        .filter(it -> it.replicas().contains(context.self()))
+        .isPresent()) {
       asking = false;
-      cleared = asked;
-      node.loop().execute(replica::reconsiderServing);
+      clear(asked);
     } else {
       onUnanswered();
     }

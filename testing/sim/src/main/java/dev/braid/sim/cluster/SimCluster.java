@@ -278,7 +278,12 @@ public final class SimCluster {
   public void require(Promise promise, boolean holds, Supplier<String> evidence) {
     if (!holds) {
       nodes.forEach(node -> world.say(node + " knows " + node.broker().view().logs()));
-      nodes.forEach(node -> world.say(node + " reports " + node.broker().report()));
+      nodes.forEach(
+          node ->
+              world.say(
+                  node
+                      + (node.isRunning() ? " reports " : " is down, and last reported ")
+                      + node.broker().report()));
       promise.require(false, evidence);
     }
   }
@@ -310,6 +315,9 @@ public final class SimCluster {
         () -> lineage.strays(topics).isEmpty(),
         () -> "no seal named lanes " + lineage.strays(topics));
     groups.forEach(group -> group.requireParentsFirst(lineage));
+    Promise.COPIED.require(
+        !marks().containsKey("log.replicas_differ"),
+        () -> "a log's replicas had different digests");
   }
 
   /** Reads every lane to its end, and returns the messages that are still stored. */
