@@ -21,7 +21,7 @@ A row's name now includes the database's system identifier and timeline, as they
 
 ## Cost
 
-One more column. A row that reached an asynchronous standby without its number is published again, under a new ID: [an open bug](outbox-repeats-after-a-failover.md).
+One more column. A row that reached an asynchronous standby without its number was then published again, until [that was fixed](outbox-repeats-after-a-failover.md).
 
 ## Test
 

@@ -18,20 +18,25 @@ import java.util.List;
  * Publishes a PostgreSQL outbox table. A service inserts a row in the same transaction as its own
  * change, and this sends the row exactly once, in order. Kill it at any moment, and run as many
  * copies as you like. It exits at any failure, for its supervisor to restart it.
- *
- * <p>An open bug breaks that: after a failover to an asynchronous standby, a row may be sent again
- * under a new ID. See journal/bugs/outbox-repeats-after-a-failover.md.
  */
 public final class OutboxRelay {
   private static final int BATCH_ROWS = 2_000;
   private static final int IDLE_MILLIS = 10;
 
   /**
-   * The name is kept with the counter, so a database that counts from 1 again has another. The
-   * checks refuse a row that could never be sent, and would stop all those behind it.
+   * A failover or a restore may take the numbers back. It also begins a timeline, so that is part
+   * of a row's name, and no name gives a number twice.
+   */
+  private static final String TIMELINE =
+      "(SELECT '/' || system_identifier || '/' || left(pg_walfile_name(pg_current_wal_lsn()), 8)"
+          + " FROM pg_control_system())";
+
+  /**
+   * The name is kept in the database, so one that counts from 1 again has another. The checks
+   * refuse a row that could never be sent, and would stop all those behind it.
    *
-   * <p>An ID is drawn at the insert, and the transaction that inserts first may commit last. So the
-   * trigger draws it again at the commit, while the transaction still holds its locks.
+   * <p>The trigger numbers a row at its commit, while the transaction still holds its locks. So an
+   * order's events follow their commits, and a standby that has a row has its name and number too.
    */
   private static final String SCHEMA =
       """
@@ -46,52 +51,66 @@ public final class OutboxRelay {
         SELECT 'outbox-' || gen_random_uuid() AS name, 0::bigint AS last;
       DO $once$ BEGIN
         IF NOT EXISTS (SELECT FROM pg_trigger
-            WHERE tgrelid = 'outbox'::regclass AND tgname = 'outbox_commit') THEN
-          ALTER TABLE outbox ADD timeline text NOT NULL DEFAULT '';
-          CREATE OR REPLACE FUNCTION outbox_commit() RETURNS trigger LANGUAGE plpgsql
+            WHERE tgrelid = 'outbox'::regclass AND tgname = 'outbox_number') THEN
+          ALTER TABLE outbox ADD IF NOT EXISTS timeline text NOT NULL DEFAULT '';
+          DROP FUNCTION IF EXISTS outbox_commit CASCADE;
+          UPDATE outbox SET number = last + place, timeline = :timeline
+            FROM outbox_counter, (SELECT id, row_number() OVER (ORDER BY id) AS place
+              FROM outbox WHERE number IS NULL) AS left_by_an_older_relay
+            WHERE outbox.id = left_by_an_older_relay.id;
+          CREATE SEQUENCE IF NOT EXISTS outbox_numbers;
+          PERFORM setval('outbox_numbers', 1 + greatest(last, (SELECT max(number) FROM outbox)), false)
+            FROM outbox_counter;
+          CREATE OR REPLACE FUNCTION outbox_number() RETURNS trigger LANGUAGE plpgsql
             SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
-              EXECUTE format('UPDATE %s SET id = DEFAULT WHERE id = $1', TG_RELID::regclass)
-                USING NEW.id;
+              PERFORM pg_advisory_xact_lock_shared(TG_RELID::int, 1);
+              EXECUTE format('UPDATE %s SET number = $1, timeline = $2 WHERE id = $3', TG_RELID::regclass)
+                USING nextval(format('%I.outbox_numbers', TG_TABLE_SCHEMA)), :timeline, NEW.id;
               RETURN NULL;
             END $$;
-          REVOKE ALL ON FUNCTION outbox_commit FROM PUBLIC;
-          CREATE CONSTRAINT TRIGGER outbox_commit AFTER INSERT ON outbox
-            INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION outbox_commit();
+          REVOKE ALL ON FUNCTION outbox_number FROM PUBLIC;
+          CREATE CONSTRAINT TRIGGER outbox_number AFTER INSERT ON outbox INITIALLY DEFERRED
+            FOR EACH ROW WHEN (NEW.number IS NULL) EXECUTE FUNCTION outbox_number();
+          ALTER TABLE outbox ENABLE ALWAYS TRIGGER outbox_number;
         END IF;
       END $once$;
+      """
+          .replace(":timeline", TIMELINE);
+
+  /** The number that ends the next batch, or 0. */
+  private static final String END_OF_BATCH =
+      "SELECT max(number) FROM (SELECT number FROM outbox WHERE number > ? ORDER BY 1 LIMIT ?) AS"
+          + " it";
+
+  /**
+   * Row 8 may commit after row 9, and could never be stored once that has been sent. So this waits
+   * for every transaction that has drawn a number, and delays none.
+   */
+  private static final String AWAIT_COMMITS =
+      """
+      DO $$ DECLARE committing text[]; BEGIN LOOP
+        committing := array(SELECT virtualtransaction FROM pg_locks
+          WHERE locktype = 'advisory' AND (classid, objid, objsubid) = ('outbox'::regclass, 1, 2)
+            AND (committing IS NULL OR pid IS NULL OR virtualtransaction = ANY (committing)));
+        EXIT WHEN committing = '{}';
+        PERFORM pg_sleep(0.001);
+      END LOOP; END $$
       """;
 
   /**
-   * IDs will not do as numbers: row 8 may commit after row 9 has been sent, and could then never be
-   * stored. So committed rows are numbered here, one transaction at a time. The numbers are on the
-   * database's disk before they are sent, so all copies agree on them.
-   *
-   * <p>A failover or a restore may take the counter back. It also begins a timeline, so that is
-   * part of a row's name, and no name gives a number twice.
+   * It also writes, which puts every earlier commit on the disk. Otherwise a crash could take back
+   * a row that has been sent, and give its number to another.
    */
-  private static final String NUMBER =
-      """
-      SELECT pg_advisory_xact_lock(1), set_config('synchronous_commit', 'on', true);
-      WITH fresh AS (
-        SELECT id, row_number() OVER (ORDER BY id) AS place
-        FROM (SELECT id, number FROM outbox ORDER BY id LIMIT %d) AS oldest WHERE number IS NULL),
-      counted AS (
-        UPDATE outbox_counter SET last = last + (SELECT count(*) FROM fresh)
-        WHERE EXISTS (SELECT FROM fresh))
-      UPDATE outbox SET number = (SELECT last FROM outbox_counter) + place,
-        timeline = (SELECT '/' || system_identifier || '/'
-          || left(pg_walfile_name(pg_current_wal_lsn()), 8) FROM pg_control_system())
-      FROM fresh WHERE outbox.id = fresh.id
-      """
-          .formatted(BATCH_ROWS);
-
   private static final String READ =
       """
-      SELECT number, (SELECT name FROM outbox_counter) || timeline AS name, merchant, order_id, event
-      FROM outbox WHERE number > ? ORDER BY 1 LIMIT ?
+      WITH counted AS (
+        UPDATE outbox_counter SET last = greatest(last, ?)
+        RETURNING name, set_config('synchronous_commit', 'on', true))
+      SELECT number, name || timeline AS name, merchant, order_id, event
+      FROM outbox, counted WHERE number > ? AND number <= ? ORDER BY 1 LIMIT ?
       """;
 
-  /** Under the same lock, or two copies could deadlock. */
+  /** Under a lock, or two copies could deadlock. */
   private static final String DELETE =
       "SELECT pg_advisory_xact_lock(1); DELETE FROM outbox WHERE number <= ?";
 
@@ -145,17 +164,33 @@ public final class OutboxRelay {
   private static List<Row> awaitRows(Connection database, long after)
       throws SQLException, InterruptedException {
     try (Statement statement = database.createStatement();
+        PreparedStatement find = database.prepareStatement(END_OF_BATCH);
         PreparedStatement read = database.prepareStatement(READ)) {
-      read.setLong(1, after);
-      read.setInt(2, BATCH_ROWS);
+      find.setLong(1, after);
+      find.setInt(2, BATCH_ROWS);
+      read.setLong(2, after);
+      read.setInt(4, BATCH_ROWS);
       while (true) {
-        statement.execute(NUMBER);
+        long end = numberOf(find);
+        if (end == 0) {
+          Thread.sleep(IDLE_MILLIS);
+          continue;
+        }
+        statement.execute(AWAIT_COMMITS);
+        read.setLong(1, end);
+        read.setLong(3, end);
         List<Row> rows = rowsOf(read);
         if (!rows.isEmpty()) {
           return rows.stream().takeWhile(it -> it.name().equals(rows.get(0).name())).toList();
         }
-        Thread.sleep(IDLE_MILLIS);
       }
+    }
+  }
+
+  private static long numberOf(PreparedStatement query) throws SQLException {
+    try (ResultSet row = query.executeQuery()) {
+      row.next();
+      return row.getLong(1);
     }
   }
 

@@ -105,17 +105,66 @@ class OutboxRelayIT {
     startWithTables();
     execute(INSERT.formatted(0, 99));
     relayAll();
+    failOver();
+    execute("UPDATE outbox_counter SET last = 50"); // As on a standby that was behind.
+    execute("SELECT setval('outbox_numbers', 50)");
+
+    execute(INSERT.formatted(100, 199));
+    relayAll();
+    assertThat(stored()).hasSize(200).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void rowsAreStoredOnceAfterAFailoverToAStandbyThatHasOnlyTheirInsert()
+      throws IOException, SQLException {
+    startWithTables();
+    execute(INSERT.formatted(0, 99));
+    execute("CREATE TABLE replicated AS TABLE outbox");
+    relayAll();
+    failOver();
+    execute("INSERT INTO outbox TABLE replicated; UPDATE outbox_counter SET last = 0");
+
+    execute(INSERT.formatted(100, 100));
+    relayAll();
+    assertThat(stored()).hasSize(101).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRowThatCommitsAfterAHigherNumberIsNotPassed() throws IOException, SQLException {
+    startWithTables();
+    try (Connection slow = DriverManager.getConnection(postgres.url())) {
+      slow.setAutoCommit(false);
+      slow.createStatement().execute(INSERT.formatted(0, 0) + "; SET CONSTRAINTS ALL IMMEDIATE");
+      execute(INSERT.formatted(1, 1));
+      start(OutboxRelay.class);
+      String waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+      Wait.until(() -> assertThat(query(waiting) + stored().size()).isPositive());
+      execute(INSERT.formatted(2, 2));
+      slow.commit();
+    }
+    Wait.until(() -> assertThat(unsent()).isZero());
+    assertThat(stored()).containsExactly("0 paid", "1 paid", "2 paid");
+  }
+
+  @Test
+  void rowsThatAnOlderRelayLeftAreSent() throws IOException, SQLException {
+    startWithTables();
+    execute("DROP FUNCTION outbox_number CASCADE; ALTER TABLE outbox DROP timeline");
+    execute(INSERT.formatted(0, 1));
+    execute("UPDATE outbox SET number = 7 WHERE id = 1; UPDATE outbox_counter SET last = 7");
+    relayAll();
+    execute(INSERT.formatted(2, 2));
+    relayAll();
+    assertThat(stored()).containsExactly("0 paid", "1 paid", "2 paid");
+  }
+
+  private void failOver() throws IOException, SQLException {
     execute(
         "DO $$ BEGIN EXECUTE format('COPY (SELECT) TO %L',"
             + " current_setting('data_directory') || '/standby.signal'); END $$");
     postgres.crash();
     postgres.start();
     execute("SELECT pg_promote()");
-    execute("UPDATE outbox_counter SET last = 50"); // As on a standby that was behind.
-
-    execute(INSERT.formatted(100, 199));
-    relayAll();
-    assertThat(stored()).hasSize(200).doesNotHaveDuplicates();
   }
 
   @Test
