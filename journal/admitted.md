@@ -12,8 +12,8 @@ Each limit that the bug pages, tests, journal or manual of a5a6928b admitted, an
 | parked-before-the-archive | copies | fixed | [its page](bugs/parked-before-the-archive.md) |
 | archive-cut-short-unseen | copies | fixed | [its page](bugs/archive-cut-short-unseen.md) |
 | bookmark-passes-dropped-lines | copies | fixed | [its page](bugs/bookmark-passes-dropped-lines.md) |
-| frozen-copier-repeats | copies | open, and narrowed | [its page](bugs/frozen-copier-repeats.md) |
-| promotion-skips-expired, standby-drops-what-a-group-is-owed | copies | open | [its page](bugs/promotion-skips-expired.md) |
+| frozen-copier-repeats | copies | fixed | [its page](bugs/frozen-copier-repeats.md) |
+| promotion-skips-expired, standby-drops-what-a-group-is-owed | copies | fixed | [its page](bugs/promotion-skips-expired.md) |
 | copies-are-asynchronous, old-site-acknowledges-after-a-promotion, old-tail-is-not-appended | copies | not tried | They follow from copying asynchronously, which H6 and H15 promise |
 | copies-get-new-times, switch-dies-after-the-fence | copies | not tried | [The manual](../docs/second-site.md) states both |
 | undeclared-restore-skips | disks | fixed, in format 5 | `RolledBackClientsTest.soItIsIfEveryDiskGoesBackAndNoRestoreIsDeclared` |

@@ -1,6 +1,6 @@
 # archive-over-a-slow-link
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a tester of a5a6928b (a model)
 
@@ -14,12 +14,14 @@
   After 120 s, in which the link can carry the backlog twice, 6,162 of 20,000 messages are archived. So a topic that brings a third of the link's rate would never catch up; that was not run.
 - **Control:** a backlog of 8 MB is archived over the same link, with no restart.
 
-The cause and the proposed fix come from reading a5a6928b.
-
 ## Fix
 
-None has been tried yet.
+An archive's batch ends at 8 MiB, and slices take turns in it. A call to a bucket fails once it has moved less than 256 KiB in 45 s, however long it has taken (`Progress`). An attempt is repeated after 20 s of silence.
+
+## Cost
+
+A backlog makes more objects. Each call to a bucket has a virtual thread.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/specs/archive-over-a-slow-link).
+`ArchiveFaultsIT.aBacklogIsArchivedInSmallObjects`, `S3StoreTest`, and [its script](../../testing/repro/specs/archive-over-a-slow-link).

@@ -1,6 +1,6 @@
 # recreated-group-keeps-dead-letters
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model)
 
@@ -16,8 +16,12 @@ It breaks H14. While the mirror is down, a group with dead letters is deleted, a
 
 ## Fix
 
-None yet. Delete and recreate a follower whose policy differs from that of its source, also when the source has none.
+A follower whose dead-letter topic is not its source's is deleted and made again, also when the source has none.
+
+## Cost
+
+None.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/buckets/recreated-group-keeps-dead-letters).
+`HistoryGapsIT.aGroupThatWasMadeAgainWithoutDeadLettersHasNoneAfterASwitch`, and [its script](../../testing/repro/buckets/recreated-group-keeps-dead-letters).

@@ -24,12 +24,11 @@ The mirror assumed that whatever a group is owed is still in the source's lanes 
 
 `Expired` refuses a new mirror in the first two cases. In the third, a switch waits until each group that is newer than the mirror has passed every message as old as one that the standby has dropped. The runbook's steps are exchanged.
 
-A standby could instead keep all that its source retains. That was not built. By time, both sites could wait for each other at a quota. By the copiers' samples, each restart would put off trimming by a whole retention.
+A standby [now keeps all that its source retains](promotion-skips-expired.md), so the third case needs an older copier.
 
 ## Cost
 
 Both checks may refuse a group that would have skipped nothing. The second compares the sites' clocks, and takes a message that has been parked for one that was passed.
-A forced promotion cannot ask the source, so it goes without the third case's messages.
 
 ## Test
 

@@ -122,7 +122,7 @@ public final class Copier implements AutoCloseable {
     long emptyAt = loop.nanos();
     while (!stopped.isDone()) {
       if (inbox.bytes() < BATCH_BYTES) {
-        inbox.gather();
+        inbox.gather(sink.wantsSmallBatches() ? BATCH_BYTES : Long.MAX_VALUE);
       }
       long now = loop.nanos();
       if (!inbox.isEmpty() && isDue(now - emptyAt) && room.tryAcquire()) {
@@ -171,6 +171,11 @@ public final class Copier implements AutoCloseable {
   /** Completes when it has stopped, or fails with what stopped it. */
   public CompletableFuture<Void> stopped() {
     return stopped.copy();
+  }
+
+  /** Replaces its {@linkplain Options#name name}, from its next report on. */
+  public void rename(String name) {
+    loop.execute(() -> core.rename(name));
   }
 
   /** Stops at once, as a crash would. */

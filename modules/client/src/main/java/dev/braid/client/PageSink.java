@@ -17,4 +17,9 @@ public interface PageSink {
    * work goes on meanwhile. By default, the work itself must leave it safe.
    */
   default void awaitSafe(List<SlicePages> batch) {}
+
+  /** If so, a batch has at most 8 MiB and one page. Otherwise it has all that has arrived. */
+  default boolean wantsSmallBatches() {
+    return false;
+  }
 }

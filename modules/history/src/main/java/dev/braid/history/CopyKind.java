@@ -12,6 +12,9 @@ public enum CopyKind {
   ARCHIVE,
   MIRROR;
 
+  /** In the name of a mirror's copier, before the reason. The source has no other way to know. */
+  public static final String GROUPS_STUCK = "; groups are not being mirrored: ";
+
   /**
    * Empty for any other group, even one with such a name: copiers' groups are relaxed and have no
    * dead letters, and an archive's has its topic of receipts.

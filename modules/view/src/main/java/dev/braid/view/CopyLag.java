@@ -13,8 +13,10 @@ import java.util.Optional;
  * @param lagSeconds the age of the oldest message that is not copied; plus, for an archive, that of
  *     the oldest upload that is in no manifest
  * @param partial whether some lanes' leaders did not answer, so that it may be more
+ * @param groupsStuck whether each of a mirror's copiers says that it fails to mirror the groups
  */
-public record CopyLag(String name, int copiers, double lagSeconds, boolean partial) {
+public record CopyLag(
+    String name, int copiers, double lagSeconds, boolean partial, boolean groupsStuck) {
   public static List<CopyLag> of(Snapshot now, TopicInfo topic, CopyKind kind) {
     return now.groupsOf(topic)
         .map(GroupInfo::name)
@@ -40,7 +42,18 @@ public record CopyLag(String name, int copiers, double lagSeconds, boolean parti
         stages.getFirst().workers(),
         stages.stream().mapToDouble(GroupLag.Total::lagSeconds).sum(),
         stages.size() < names.size()
-            || stages.stream().anyMatch(it -> it.unansweredLanes() > 0 || it.overtaken()));
+            || stages.stream().anyMatch(it -> it.unansweredLanes() > 0 || it.overtaken()),
+        areGroupsStuck(now, topics.getFirst(), group));
+  }
+
+  private static boolean areGroupsStuck(Snapshot now, TopicInfo topic, String group) {
+    int id = now.group(topic.name(), group).id();
+    return now.reports.stream()
+        .flatMap(it -> it.workers().stream())
+        .filter(it -> it.group() == id)
+        .map(it -> it.name().contains(CopyKind.GROUPS_STUCK))
+        .reduce(Boolean::logicalAnd)
+        .orElse(false);
   }
 
   public String text() {
@@ -49,6 +62,6 @@ public record CopyLag(String name, int copiers, double lagSeconds, boolean parti
         + Units.seconds(lagSeconds)
         + " behind, with "
         + Units.count(copiers, "copier")
-        + ".";
+        + (groupsStuck ? ". Its groups are not being mirrored: the copiers' logs say why." : ".");
   }
 }

@@ -13,12 +13,14 @@ import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -54,6 +56,33 @@ class ArchiveFaultsIT {
     for (Process copier : copiers) {
       copier.descendants().forEach(ProcessHandle::destroyForcibly);
       copier.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
+  void aBacklogIsArchivedInSmallObjects() throws IOException {
+    east.admin.alterTopic("pay", TopicSettings.DEFAULT.withSplitting(false));
+    east.admin.splitLane(east.admin.cluster().lanes().getFirst().id(), 16);
+    byte[] value = new byte[100_000];
+    try (Producer producer =
+        east.braid.producer("pay", ProducerOptions.DEFAULT.withDeadline(Wait.LIMIT))) {
+      for (int i = 0; i < 1_500; i++) {
+        ThreadLocalRandom.current().nextBytes(value);
+        var sent = producer.send(Message.of("shop" + i, "order", value));
+        if (i % 50 == 0) {
+          sent.join();
+        }
+      }
+    }
+    startArchive("");
+    Wait.until(
+        () ->
+            assertThat(archive.newest().archived().stream().mapToLong(Offsets.Row::offset).sum())
+                .isEqualTo(1_500));
+
+    try (var files = Files.walk(folder.resolve("braid-archive"))) {
+      assertThat(files.mapToLong(it -> it.toFile().length()).max().orElseThrow())
+          .isLessThan(10 << 20);
     }
   }
 

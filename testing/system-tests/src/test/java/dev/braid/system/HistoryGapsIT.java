@@ -164,6 +164,20 @@ class HistoryGapsIT {
 
   @Test
   void aGroupThatWasMadeAgainWhileTheMirrorWasDownIsReplaced() throws IOException {
+    switchAfterMakingAGroupAgain(() -> cluster.admin.setDeadLetters("pay", "fraud", "other", 5));
+    int other = west.admin.cluster().topic("other").orElseThrow().id();
+    assertThat(west.admin.cluster().groups())
+        .singleElement()
+        .matches(it -> it.hasDeadLettersIn(other));
+  }
+
+  @Test
+  void aGroupThatWasMadeAgainWithoutDeadLettersHasNoneAfterASwitch() throws IOException {
+    switchAfterMakingAGroupAgain(() -> {});
+    assertThat(west.snapshot().group("pay", "fraud").deadLetters()).isEmpty();
+  }
+
+  private void switchAfterMakingAGroupAgain(Runnable alter) throws IOException {
     cluster.admin.ensureGroup("pay", "fraud", GroupSettings.DEFAULT);
     cluster.admin.setDeadLetters("pay", "fraud", "dead", 3);
     String sites = mirror();
@@ -171,14 +185,10 @@ class HistoryGapsIT {
     stopProcesses();
     cluster.admin.deleteGroup("pay", "fraud");
     cluster.admin.ensureGroup("pay", "fraud", GroupSettings.DEFAULT);
-    cluster.admin.setDeadLetters("pay", "fraud", "other", 5);
+    alter.run();
     start("mirror run pay" + sites, "mirroring pay");
 
     release.succeed("mirror switch pay --wait 80s" + sites, "");
-    int other = west.admin.cluster().topic("other").orElseThrow().id();
-    assertThat(west.admin.cluster().groups())
-        .singleElement()
-        .matches(it -> it.hasDeadLettersIn(other));
   }
 
   @Test

@@ -8,13 +8,14 @@ import dev.braid.client.Worker;
 import dev.braid.history.CopyKind;
 import dev.braid.history.LiveLanes;
 import dev.braid.history.Query;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.LocalNode;
 import dev.braid.view.GroupLag;
@@ -89,7 +90,7 @@ class MirrorGapsIT {
     Process copier = startCopier();
     try {
       Wait.until(() -> assertThat(folder.resolve("copier")).content().contains("mirroring pay"));
-      awaitExpiry(west);
+      expireAsAnOlderCopierWould();
       east.admin.ensureGroup("pay", "replay", GroupSettings.DEFAULT);
 
       assertThat(release.fail(1, "mirror switch pay --wait 10s" + sites, ""))
@@ -103,7 +104,6 @@ class MirrorGapsIT {
   }
 
   @Test
-  @KnownBug(value = "promotion-skips-expired", failure = "the first offset that is left")
   void aPromotionKeepsWhatANewGroupIsOwed() throws IOException {
     east.admin.ensureGroup(
         "pay", CopyKind.MIRROR.groupOf(1), GroupSettings.DEFAULT.withStrict(false));
@@ -111,7 +111,8 @@ class MirrorGapsIT {
     Process copier = startCopier();
     try {
       Wait.until(() -> assertThat(folder.resolve("copier")).content().contains("mirroring pay"));
-      awaitExpiry(west);
+      Wait.until(() -> assertThat(laneAt(west).extent().end()).isPositive());
+      awaitExpiryOfALaterTopic();
       east.admin.ensureGroup("pay", "replay", GroupSettings.DEFAULT);
       Wait.until(() -> assertThat(west.admin.cluster().groups()).isNotEmpty());
     } finally {
@@ -121,6 +122,52 @@ class MirrorGapsIT {
     assertThat(laneAt(west).extent().start())
         .as("the first offset that is left")
         .isEqualTo(laneAt(east).extent().start());
+  }
+
+  /** Nothing holds this one at the source. */
+  private void awaitExpiryOfALaterTopic() throws IOException {
+    east.admin.createTopic("later", 1, east.snapshot().topic("pay").settings());
+    Process copier = startCopier("mirror run later" + sites);
+    try {
+      Wait.until(() -> assertThat(folder.resolve("copier")).content().contains("mirroring later"));
+      release.succeed("produce later --key shop --seeds " + east.seeds(), "1\n");
+      Wait.until(() -> assertThat(laneAt(west, "later").extent().start()).isPositive());
+    } finally {
+      copier.destroyForcibly().onExit().join();
+    }
+  }
+
+  private void expireAsAnOlderCopierWould() {
+    Wait.until(() -> assertThat(laneAt(west).extent().end()).isPositive());
+    long lane = laneAt(west).id();
+    var view = west.admin.cluster();
+    Wait.until(
+        () -> {
+          west.admin.writeStandby(
+              view,
+              lane,
+              view.topics().getFirst().name(),
+              List.of(new StandbyWrite.Followed(lane, 1)));
+          assertThat(laneAt(west).extent().start()).isPositive();
+        });
+  }
+
+  @Test
+  void theStatusSaysWhileGroupsAreStuck() throws IOException {
+    east.admin.ensureGroup("pay", "ledger", GroupSettings.DEFAULT);
+    east.admin.setDeadLetters("pay", "ledger", "letters", 3);
+    String obstacle = TopicRole.STANDBY.nameOf("letters", TopicRole.UNBOUND);
+    west.admin.createTopic(obstacle, 1, TopicSettings.DEFAULT);
+    String status = "mirror status pay --seeds " + east.seeds();
+    Process copier = startCopier();
+    try {
+      Wait.until(
+          () -> assertThat(release.succeed(status, "").out()).contains("not being mirrored"));
+      west.admin.deleteTopic(obstacle);
+      Wait.until(() -> assertThat(release.succeed(status, "").out().strip()).endsWith("1 copier."));
+    } finally {
+      copier.destroyForcibly().onExit().join();
+    }
   }
 
   /**
@@ -247,7 +294,11 @@ class MirrorGapsIT {
   }
 
   private static LiveLanes.Located laneAt(TestCluster site) {
-    var topics = site.admin.cluster().only(it -> it.ownName().equals("pay")).topics();
+    return laneAt(site, "pay");
+  }
+
+  private static LiveLanes.Located laneAt(TestCluster site, String topic) {
+    var topics = site.admin.cluster().only(it -> it.ownName().equals(topic)).topics();
     return new LiveLanes(site.admin, topics.getFirst().name(), Query.ALL).parentsFirst().getFirst();
   }
 }

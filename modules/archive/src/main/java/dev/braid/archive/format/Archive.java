@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * TOPIC/identity
- * TOPIC/data/HOUR/RANDOM
+ * TOPIC/data/HOUR/RANDOM.MANIFEST
  * TOPIC/manifests/THOUSANDS/NUMBER
  * TOPIC/indexes/FIRST-LAST-OLDEST-NEWEST
  * TOPIC/expired/MANIFESTS-NEWEST
@@ -194,9 +194,9 @@ public final class Archive {
     read(object.name(), 0, 1);
   }
 
-  String createData(byte[] bytes) {
+  String createData(byte[] bytes, long newestManifest) {
     String hour = Instant.now().toString().split(":", 2)[0];
-    String name = "data/" + hour + "/" + UUID.randomUUID();
+    String name = "data/" + hour + "/" + UUID.randomUUID() + "." + newestManifest;
     create(name, bytes); // Only its own earlier attempt can have taken the name.
     return name;
   }

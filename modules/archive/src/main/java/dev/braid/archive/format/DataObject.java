@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /**
@@ -41,7 +42,7 @@ public record DataObject(
   }
 
   /** Saves a batch under a new name. */
-  public static DataObject write(Archive archive, List<SlicePages> batch) {
+  public static DataObject write(Archive archive, List<SlicePages> batch, long newestManifest) {
     List<Placed> all = new ArrayList<>();
     batch.forEach(part -> part.forEach(item -> all.add(new Placed(positionOf(item), item))));
     all.sort(null);
@@ -49,7 +50,7 @@ public record DataObject(
     var times =
         all.stream().mapToLong(it -> Era.timeOfDay(it.item.logTimeMillis())).summaryStatistics();
     return new DataObject(
-        archive.createData(file),
+        archive.createData(file, newestManifest),
         BlockFile.checksumOf(file),
         times.getMin(),
         times.getMax(),
@@ -82,6 +83,13 @@ public record DataObject(
       file.add(first, all.get(next - 1).position, out.finish());
     }
     return file.finish();
+  }
+
+  /** The newest that its copier knew. Earlier releases did not say. */
+  public OptionalLong writtenAfterManifest() {
+    return name.matches(".*\\.\\d{1,18}")
+        ? OptionalLong.of(Long.parseLong(name.substring(name.lastIndexOf('.') + 1)))
+        : OptionalLong.empty();
   }
 
   public DataObject withSpans(List<Span> others) {

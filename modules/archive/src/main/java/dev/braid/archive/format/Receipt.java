@@ -22,10 +22,10 @@ public record Receipt(
       new Receipt(List.of(), new DataObject("", 0, 0, 0, List.of()), List.of());
 
   /** Saves a batch as a new object. */
-  public static Receipt write(Archive archive, List<SlicePages> batch) {
+  public static Receipt write(Archive archive, List<SlicePages> batch, long newestManifest) {
     return new Receipt(
         batch.stream().map(SlicePages::group).distinct().toList(),
-        DataObject.write(archive, batch),
+        DataObject.write(archive, batch, newestManifest),
         batch.stream()
             .map(it -> StampedOffset.of(it.lane(), it.to(), it.history()))
             .filter(StampedOffset::isKnown)

@@ -1,13 +1,15 @@
 package dev.braid.archive.mirror;
 
-import dev.braid.archive.write.LateBatches;
 import dev.braid.archive.write.Retries;
 import dev.braid.client.Braid;
 import dev.braid.client.BraidException;
 import dev.braid.client.Copier;
 import dev.braid.client.PageSink;
+import dev.braid.history.CopyKind;
 import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -56,7 +58,8 @@ public final class Mirror {
     try {
       CompletableFuture<?> ended = CompletableFuture.anyOf(stop, copier.stopped());
       while (!ended.isDone()) {
-        track(tracker);
+        copier.rename(
+            COPIER.name() + track(tracker).map(it -> CopyKind.GROUPS_STUCK + it).orElse(""));
         var pause =
             new CompletableFuture<>().completeOnTimeout(null, ROUND_MILLIS, TimeUnit.MILLISECONDS);
         CompletableFuture.anyOf(ended, pause).join();
@@ -68,28 +71,30 @@ public final class Mirror {
     }
   }
 
-  /** Messages are copied without either controller, so an outage of one does not stop that. */
-  private static void track(Tracker tracker) {
+  /**
+   * Returns why it failed. Messages are copied without either controller, so an outage of one does
+   * not stop that.
+   */
+  private static Optional<String> track(Tracker tracker) {
     try {
       tracker.follow(false);
+      return Optional.empty();
     } catch (BraidException e) {
       if (e.code() == Problem.Code.UNKNOWN_TOPIC || e.code() == Problem.Code.DENIED) {
         throw e;
       }
       LOG.warn("groups are not being mirrored: {}", e.getMessage());
+      return Optional.of(e.code().name().toLowerCase(Locale.ROOT));
     }
   }
 
-  private static PageSink sinkOf(Pairing pairing) {
+  static PageSink sinkOf(Pairing pairing) {
     RollbackCheck checked = new RollbackCheck(pairing);
     return batch -> {
       if (batch.stream().anyMatch(it -> it.group() != pairing.copiers().id())) {
         throw Pairing.unpaired(pairing.standby());
       }
-      return () -> {
-        LateBatches.refuse(pairing.source().admin(), batch);
-        checked.copy(batch);
-      };
+      return checked.prepare(batch);
     };
   }
 }

@@ -41,7 +41,7 @@ final class Placement {
     this.progress = progress;
     this.samples = all.of(lane.lane());
     cursor.slices().forEach(it -> placed.raise(lane.lane(), it.range(), it.offset()));
-    long lowest = placed.lowest(lane.lane(), lane.range());
+    long lowest = lowest();
     Offsets held = parkedIn(lane.range());
     for (Samples.Sample sample : samples) {
       if (sample.end() > lowest && held.lowest(lane.lane(), lane.range()) != HELD) {
@@ -97,6 +97,10 @@ final class Placement {
   /** None of the doubt's messages below this offset is owed. */
   void settle(Doubt doubt, long offset) {
     raise(doubt.standby().range(), parkedIn(doubt.standby().range()), offset);
+  }
+
+  long lowest() {
+    return placed.lowest(lane.lane(), lane.range());
   }
 
   /** Empty if the group is there already. */

@@ -1,6 +1,7 @@
 package dev.braid.archive.mirror;
 
 import dev.braid.archive.write.Fingerprint;
+import dev.braid.archive.write.LateBatches;
 import dev.braid.archive.write.Tails;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
@@ -10,6 +11,7 @@ import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.SlicePages;
 import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -61,8 +63,31 @@ final class RollbackCheck {
     verify(originals.lanes().keySet().stream().flatMap(copies::fingerprintsOf));
   }
 
+  /** Returns what copies a batch, and stores none of it twice however late it is run. */
+  Runnable prepare(List<SlicePages> batch) {
+    Permit permit = permitFor(batch);
+    return () -> {
+      try {
+        copy(batch, permit);
+      } catch (BraidException e) {
+        if (e.code() != Problem.Code.INVALID) {
+          throw e;
+        }
+        LateBatches.refuseAny(source, batch); // A forgotten lane or permit looks like a gap.
+        copy(batch, permitFor(batch));
+      }
+    };
+  }
+
+  private Permit permitFor(List<SlicePages> batch) {
+    Permit permit = Permit.fresh();
+    writer.copy(permit.issueFor(batch));
+    LateBatches.refuse(source, batch);
+    return permit;
+  }
+
   /** As {@link StandbyWriter#copy}, but it stores nothing that would hide a rollback. */
-  void copy(List<SlicePages> batch) {
+  private void copy(List<SlicePages> batch, Permit permit) {
     if (copied.lanes().size() > MOST_LANES) { // Most are retired. The rest count as resumed.
       tails = new Tails();
       copied = new Offsets();
@@ -87,7 +112,7 @@ final class RollbackCheck {
     // A log applies these in order, so it has no message that is later than its fingerprints.
     var packed = runs.stream().map(it -> it.last().packed(it.part().range()));
     try {
-      writer.copy(Stream.concat(packed, batch.stream()).toList());
+      writer.copy(Stream.concat(packed, batch.stream()).toList(), permit::guard);
     } catch (BraidException e) {
       throw e.getMessage().contains(StandbyWrite.Copy.OF_ANOTHER_HISTORY) ? recorded() : e;
     }

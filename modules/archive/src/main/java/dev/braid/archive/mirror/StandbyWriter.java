@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -48,8 +49,15 @@ final class StandbyWriter {
 
   /** Returns once the standby has saved all of them. One thread at a time may call it. */
   void copy(List<SlicePages> batch) {
+    copy(batch, it -> it);
+  }
+
+  /** The same, and the guard may add to each call. */
+  void copy(List<SlicePages> batch, UnaryOperator<List<StandbyWrite.Copy>> guard) {
     long began = System.nanoTime();
-    for (var failure = attempt(batch); failure.isPresent(); failure = attempt(batch)) {
+    for (var failure = attempt(batch, guard);
+        failure.isPresent();
+        failure = attempt(batch, guard)) {
       prepareRetry(began, failure.get());
     }
   }
@@ -83,7 +91,8 @@ final class StandbyWriter {
     standby = standby.unchanged();
   }
 
-  private Optional<BraidException> attempt(List<SlicePages> batch) {
+  private Optional<BraidException> attempt(
+      List<SlicePages> batch, UnaryOperator<List<StandbyWrite.Copy>> guard) {
     NavigableMap<Long, LaneInfo> lanes = new TreeMap<>();
     standby.view().openLanes(standby.topic().id()).forEach(it -> lanes.put(it.range().start(), it));
     return batch.stream()
@@ -91,7 +100,7 @@ final class StandbyWriter {
         .collect(Collectors.groupingBy(it -> Ids.logOf(it.lane())))
         .values()
         .stream()
-        .gather(Gatherers.mapConcurrent(SiteTopic.CONCURRENT_LOGS, this::write))
+        .gather(Gatherers.mapConcurrent(SiteTopic.CONCURRENT_LOGS, it -> write(it, guard)))
         .reduce(Optional.empty(), (first, next) -> first.or(() -> next));
   }
 
@@ -131,11 +140,12 @@ final class StandbyWriter {
     return copies;
   }
 
-  private Optional<BraidException> write(List<StandbyWrite.Copy> ofOneLog) {
+  private Optional<BraidException> write(
+      List<StandbyWrite.Copy> ofOneLog, UnaryOperator<List<StandbyWrite.Copy>> guard) {
     try {
       for (var rest = ofOneLog; !rest.isEmpty(); ) {
         var some = Calls.fitting(rest, StandbyWrite::bytes, COPIES_PER_CALL);
-        writeInItsFormat(some);
+        writeInItsFormat(guard.apply(some));
         rest = rest.subList(some.size(), rest.size());
       }
       return Optional.empty();

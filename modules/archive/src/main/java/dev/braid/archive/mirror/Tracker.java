@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -21,13 +22,15 @@ import java.util.stream.Gatherers;
  * each commits is true whenever it arrives, and only raises a group's progress.
  */
 final class Tracker {
-  /** A copier that is frozen for longer may then save its last batch again. */
   private static final Duration REMEMBER_RETIRED = Duration.ofHours(12);
+
+  /** A copier that takes longer over a batch gets another permit. */
+  private static final Duration REMEMBER_PERMITS = Duration.ofMinutes(10);
 
   /** A search is dear, so it waits until a group has stood still for so many rounds. */
   private static final int STILL_ROUNDS = 2;
 
-  /** A quiet lane's messages age only as it is told, so often, that it is still followed. */
+  /** A lane's messages age only as it is told, so often, that it is still followed. */
   private static final int AGEING_ROUNDS = 10;
 
   private static final int CONCURRENT_CALLS = 16;
@@ -35,6 +38,8 @@ final class Tracker {
 
   private final Samples samples = new Samples();
   private final OwedSearch search;
+  private final Retained retained;
+  private final LongSupplier nanos;
   private SiteTopic source;
   private SiteTopic standby;
   private long rounds;
@@ -47,10 +52,18 @@ final class Tracker {
 
   private Map<Long, Long> retiredAt = Map.of();
 
+  private Map<Permit, Long> permitsSeenAt = Map.of();
+
   Tracker(Pairing pairing) {
+    this(pairing, System::nanoTime);
+  }
+
+  Tracker(Pairing pairing, LongSupplier nanos) {
+    this.nanos = nanos;
     source = pairing.source();
     standby = pairing.standby();
     search = new OwedSearch(source.admin(), standby.admin());
+    retained = new Retained(source.admin(), standby.admin(), samples);
   }
 
   /**
@@ -72,12 +85,8 @@ final class Tracker {
     // Moving one group lets retention drop messages, so every other must hold them first.
     List<LaneState> lanes = copies.lanes().values().stream().filter(this::hasEveryGroup).toList();
     List<StandbyWrite> writes = new ArrayList<>(longRetired(copies, first));
-    boolean ages = rounds++ % AGEING_ROUNDS == 0;
-    for (LaneState lane : lanes) {
-      if (whole && (lane.followed() < lane.end() || (ages && lane.start() < lane.end()))) {
-        writes.add(new StandbyWrite.Followed(lane.lane(), lane.end()));
-      }
-    }
+    commit(spentPermits(copies, !writes.isEmpty()));
+    boolean ages = whole && !exactly && rounds++ % AGEING_ROUNDS == 0;
     List<Placement> placements = new ArrayList<>();
     for (GroupInfo group : source.groups()) {
       Optional<SourceProgress> progress = SourceProgress.of(group, first, second);
@@ -91,6 +100,10 @@ final class Tracker {
     }
     writes.addAll(settled(placements, exactly));
     commit(writes);
+    if (ages) {
+      var held = lanes.stream().filter(it -> it.start() < it.end()).toList();
+      commit(retained.release(held, copies, first));
+    }
     return whole
         && copies.silent().isEmpty()
         && first.silent().isEmpty()
@@ -159,15 +172,30 @@ final class Tracker {
             .toList();
   }
 
+  private List<StandbyWrite> spentPermits(Survey copies, boolean all) {
+    long now = nanos.getAsLong();
+    permitsSeenAt =
+        Permit.allIn(copies)
+            .collect(Collectors.toMap(it -> it, it -> permitsSeenAt.getOrDefault(it, now)));
+    return permitsSeenAt.keySet().stream()
+        .filter(it -> all || now - permitsSeenAt.get(it) > REMEMBER_PERMITS.toNanos())
+        .<StandbyWrite>flatMap(
+            it ->
+                copies.answers().keySet().stream()
+                    .map(log -> new StandbyWrite.Retired(Ids.of(0, log), it.row())))
+        .toList();
+  }
+
   private List<StandbyWrite> longRetired(Survey copies, Survey originals) {
     List<StandbyWrite> writes = new ArrayList<>();
-    long now = System.nanoTime();
+    long now = nanos.getAsLong();
     Map<Long, Long> since = new HashMap<>();
     for (int log : copies.answers().keySet()) {
       for (LogState.Copied copied : copies.answers().get(log).copied()) {
         if (originals.isRetired(copied.source())) {
           since.put(copied.source(), retiredAt.getOrDefault(copied.source(), now));
-          if (now - since.get(copied.source()) > REMEMBER_RETIRED.toNanos()) {
+          if (now - since.get(copied.source()) > REMEMBER_RETIRED.toNanos()
+              && copies.silent().isEmpty()) {
             writes.add(new StandbyWrite.Retired(Ids.of(0, log), copied.source()));
             writes.add(new StandbyWrite.Retired(Ids.of(0, log), Fingerprint.ROW + copied.source()));
           }

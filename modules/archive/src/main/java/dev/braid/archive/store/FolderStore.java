@@ -17,11 +17,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 
 /** A file for each object, on a file system that has hard links. */
@@ -165,16 +162,7 @@ final class FolderStore implements Store {
 
   private <T> T call(String verb, String name, Callable<T> work) {
     String cannot = "cannot " + verb + " " + root.resolve(name) + ": ";
-    try {
-      return threads.submit(work).get(timeout.toSeconds(), TimeUnit.SECONDS);
-    } catch (ExecutionException e) {
-      throw new StoreException(cannot + e.getCause(), e.getCause());
-    } catch (TimeoutException e) {
-      throw new StoreException(cannot + "no answer in " + timeout.toSeconds() + " s", e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new StoreException(cannot + "interrupted", e);
-    }
+    return new Progress().await(threads.submit(work), timeout, cannot);
   }
 
   @Override

@@ -1,15 +1,21 @@
 package dev.braid.archive.store;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
@@ -23,7 +29,7 @@ import software.amazon.awssdk.utils.Md5Utils;
  */
 final class S3Store implements Store {
   static final String SCHEME = "s3://";
-  private static final Duration ATTEMPT = Duration.ofSeconds(20);
+  private static final Duration SILENCE = Duration.ofSeconds(20);
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int PAST_THE_END = 416;
@@ -31,9 +37,11 @@ final class S3Store implements Store {
   private final String location;
   private final String bucket;
   private final String prefix;
+  private final Duration timeout;
   private final S3Client s3;
 
-  S3Store(String url, Optional<URI> endpoint) {
+  S3Store(String url, Optional<URI> endpoint, Duration timeout) {
+    this.timeout = timeout;
     String[] parts = url.substring(SCHEME.length()).replaceAll("/+$", "").split("/+", 2);
     if (parts[0].isEmpty()) {
       throw new IllegalArgumentException("'" + url + "' names no bucket");
@@ -49,13 +57,15 @@ final class S3Store implements Store {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))
+            .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(SILENCE))
             .overrideConfiguration(
-                it ->
-                    it.apiCallAttemptTimeout(ATTEMPT)
-                        .apiCallTimeout(TIMEOUT)
-                        .retryStrategy(retries -> retries.retryOnException(S3Store::isConflict)));
+                it -> it.retryStrategy(retries -> retries.retryOnException(S3Store::isConflict)));
     endpoint.ifPresent(it -> builder.endpointOverride(it).forcePathStyle(true));
-    s3 = call("open", "", builder::build);
+    try {
+      s3 = builder.build();
+    } catch (SdkException e) {
+      throw new StoreException("cannot open " + location + "/: " + e.getMessage(), e);
+    }
   }
 
   @Override
@@ -64,11 +74,14 @@ final class S3Store implements Store {
     return call(
         "write",
         name,
-        () -> {
+        progress -> {
           try {
             s3.putObject(
                 it -> it.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5),
-                RequestBody.fromBytes(bytes));
+                RequestBody.fromContentProvider(
+                    () -> progress.watch(new ByteArrayInputStream(bytes)),
+                    bytes.length,
+                    "application/octet-stream"));
             return true;
           } catch (S3Exception e) {
             return ifStatus(e, PRECONDITION_FAILED, false);
@@ -82,11 +95,12 @@ final class S3Store implements Store {
     return call(
         "read",
         name,
-        () -> {
+        progress -> {
           try {
             return Optional.of(
-                s3.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name).range(range))
-                    .asByteArrayUnsafe());
+                s3.getObject(
+                    it -> it.bucket(bucket).key(prefix + name).range(range),
+                    (_, body) -> readAll(progress.watch(body))));
           } catch (NoSuchKeyException missing) {
             return Optional.empty();
           } catch (S3Exception e) {
@@ -101,7 +115,7 @@ final class S3Store implements Store {
     return call(
         "list",
         folder,
-        () ->
+        _ ->
             s3.listObjectsV2Paginator(it -> it.bucket(bucket).prefix(start).delimiter("/")).stream()
                 .flatMap(
                     page ->
@@ -115,7 +129,15 @@ final class S3Store implements Store {
 
   @Override
   public void delete(String name) {
-    call("delete", name, () -> s3.deleteObject(it -> it.bucket(bucket).key(prefix + name)));
+    call("delete", name, _ -> s3.deleteObject(it -> it.bucket(bucket).key(prefix + name)));
+  }
+
+  private static byte[] readAll(InputStream body) {
+    try {
+      return body.readAllBytes();
+    } catch (IOException e) {
+      throw RetryableException.create(e.getMessage(), e);
+    }
   }
 
   /** S3 asks for a conditional put to be repeated if it overlapped another. */
@@ -130,12 +152,14 @@ final class S3Store implements Store {
     return answer;
   }
 
-  private <T> T call(String verb, String name, Supplier<T> request) {
+  private <T> T call(String verb, String name, Function<Progress, T> request) {
+    Progress progress = new Progress();
+    FutureTask<T> call = new FutureTask<>(() -> request.apply(progress));
+    Thread.startVirtualThread(call);
     try {
-      return request.get();
-    } catch (SdkException e) {
-      throw new StoreException(
-          "cannot " + verb + " " + location + "/" + name + ": " + e.getMessage(), e);
+      return progress.await(call, timeout, "cannot " + verb + " " + location + "/" + name + ": ");
+    } finally {
+      call.cancel(true); // That closes the socket in which a virtual thread is blocked.
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.Optional;
  * safe from any thread, and throws {@link StoreException} if the store fails.
  */
 public interface Store extends AutoCloseable {
-  /** A call that has taken this long fails. */
+  /** A call that has not moved for this long fails. */
   Duration TIMEOUT = Duration.ofSeconds(45);
 
   /**
@@ -21,7 +21,7 @@ public interface Store extends AutoCloseable {
    */
   static Store at(String location, Optional<URI> endpoint) {
     if (location.startsWith(S3Store.SCHEME)) {
-      return new S3Store(location, endpoint);
+      return new S3Store(location, endpoint, TIMEOUT);
     } else if (location.isBlank() || location.matches("\\w+:/.*")) {
       throw new IllegalArgumentException(
           "'" + location + "' is neither a folder nor s3://BUCKET/PREFIX");

@@ -103,7 +103,7 @@ final class Attempt implements AutoCloseable {
   private final class Uploader implements PageSink {
     @Override
     public Runnable prepare(List<SlicePages> batch) {
-      Receipt receipt = Receipt.write(archive, batch);
+      Receipt receipt = Receipt.write(archive, batch, manifests.newest());
       return () -> {
         if (rollbacks.findsBefore(batch, admin)) {
           send(Receipt.PACKED.pack(Receipt.ROLLED_BACK));
@@ -113,6 +113,11 @@ final class Attempt implements AutoCloseable {
         manifests.expect(receipt.object());
         send(Receipt.PACKED.pack(receipt));
       };
+    }
+
+    @Override
+    public boolean wantsSmallBatches() {
+      return true;
     }
 
     @Override

@@ -145,7 +145,8 @@ final class Keeper implements PageSink {
       repeated.add(object.withSpans(archived.passed(object.spans())));
       List<Span> fresh = new ArrayList<>();
       for (Span span : object.spans()) {
-        if (follows(archived, span)) {
+        if ((archived.lanes().contains(span.lane()) || !isLate(object))
+            && follows(archived, span)) {
           fresh.addAll(archived.ahead(List.of(span)));
           archived.raise(span.lane(), span.range(), span.to());
         }
@@ -165,6 +166,15 @@ final class Keeper implements PageSink {
                 .noneMatch(row -> row.offset() == it.next()));
     return new Manifest(
         last.start(), number, millis, listed, archived.rows(), topic, List.copyOf(stamps));
+  }
+
+  /**
+   * Whether a lane may have been forgotten since its copier found it at the source. If none has,
+   * that copier is given no manifest, and starts again.
+   */
+  private boolean isLate(DataObject object) {
+    long since = object.writtenAfterManifest().orElse(last.number());
+    return last.number() - since >= Observation.REMEMBER_MANIFESTS / 2;
   }
 
   /** False for the middle of a lane that is long retired, and so was archived whole. */

@@ -26,7 +26,7 @@ final class ManifestWatch {
   private final Archive archive;
   private final Queue<String> awaited = new ConcurrentLinkedQueue<>();
   private final Map<String, DataObject> unlisted = new ConcurrentHashMap<>();
-  private Manifest last;
+  private volatile Manifest last;
 
   ManifestWatch(Archive archive, Manifest newest) {
     this.archive = archive;
@@ -43,6 +43,10 @@ final class ManifestWatch {
               + ": it has gone back, or is another",
           null);
     }
+  }
+
+  long newest() {
+    return last.number();
   }
 
   /** Before the object's receipt is sent. */

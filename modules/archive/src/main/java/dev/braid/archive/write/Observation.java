@@ -28,9 +28,8 @@ import java.util.stream.Stream;
 final class Observation {
   /**
    * A lane is remembered for this many manifests after it is retired, which is at least half a day.
-   * A copier that is frozen for longer may add its last batch again.
    */
-  private static final long REMEMBER_MANIFESTS = 150_000;
+  static final long REMEMBER_MANIFESTS = 150_000;
 
   private final ClusterView view;
   private final TopicInfo topic;

@@ -148,6 +148,20 @@ class ArchiveModelTest {
   }
 
   @Test
+  void aFirstBatchThatComesAfterItsLaneIsForgottenAddsNothing() {
+    ModelTopic topic = new ModelTopic(3);
+    topic.send("key1", "order1");
+    topic.run(0);
+    topic.forgetLanes();
+
+    topic.keepBy(0); // The same receipt comes again.
+
+    assertThat(topic.archive.newest().objects())
+        .singleElement()
+        .matches(it -> it.spans().isEmpty());
+  }
+
+  @Test
   void aKeeperRefusesToLeaveAGap() {
     ModelTopic topic = new ModelTopic(3);
     topic.send("key1", "order1");

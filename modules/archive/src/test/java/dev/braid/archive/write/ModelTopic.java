@@ -163,7 +163,7 @@ final class ModelTopic implements Store {
   }
 
   private void upload(List<SlicePages> batch) {
-    byte[] value = Receipt.PACKED.pack(Receipt.write(archive, batch));
+    byte[] value = Receipt.PACKED.pack(Receipt.write(archive, batch, archive.lastManifest()));
     receipts.add(
         new Page.Item(
             1, receipts.size(), 0, Records.encode(new MessageId(2, 0), Message.of("", "", value))));
@@ -176,6 +176,15 @@ final class ModelTopic implements Store {
     byte[] record = Records.encode(new MessageId(3, 0), first);
     lane.items.set(0, new Page.Item(lane.info.id(), 0, 1_000L + sent.size(), record));
     upload(List.of(slice(COPIERS, lane.info.id(), lane.info.range(), lane.items, 0)));
+  }
+
+  /** As if half a day had passed since every lane was retired. */
+  void forgetLanes() {
+    keepers.set(0, new Keeper(archive, () -> observed, _ -> {})); // An index needs each manifest.
+    Manifest last = archive.newest();
+    long number = last.number() + Observation.REMEMBER_MANIFESTS;
+    archive.add(
+        new Manifest(last.start(), number, last.timeMillis(), List.of(), List.of(), last.topic()));
   }
 
   /** As if its receipt had been lost. */

@@ -63,8 +63,8 @@ public sealed interface StandbyWrite {
   record Retired(long lane, long source) implements StandbyWrite {}
 
   /**
-   * Since the lane ended at this offset, the standby has had all its source's groups and settings.
-   * Retention keeps what is later, since a group that it lacks may be owed that.
+   * The source has dropped what is below this offset, and the standby has all its groups and
+   * settings. Retention keeps what is later, since a group that is yet to come may be owed that.
    */
   @Tag(4)
   record Followed(long lane, long offset) implements StandbyWrite {}

@@ -34,6 +34,9 @@ public final class PageInbox {
   private Batch open = new Batch();
   private long openBytes;
 
+  /** Slices take turns, so that a backlog in one keeps no other out of the batches. */
+  private int turn;
+
   PageInbox(
       Object lock,
       Collection<HeldSlice> slices,
@@ -45,24 +48,26 @@ public final class PageInbox {
     this.returnOrReport = returnOrReport;
   }
 
-  /** Adds every page that has arrived to the open batch. */
-  public void gather() {
+  /** Adds the pages that have arrived to the open batch, until it has so many bytes. */
+  public void gather(long enoughBytes) {
     synchronized (lock) {
-      for (HeldSlice slice : List.copyOf(slices)) {
+      List<HeldSlice> all = List.copyOf(slices);
+      for (int i = 0; i < all.size() && openBytes < enoughBytes; i++) {
+        HeldSlice slice = all.get(turn % all.size());
+        turn = (turn + 1) % all.size();
         long from = Math.max(slice.gatheredTo, slice.copiedTo);
         if (slice.state() == HeldSlice.State.ACTIVE && slice.pages.received() > from) {
-          gather(slice, from);
+          gather(slice, from, enoughBytes - openBytes);
         }
       }
     }
   }
 
-  private void gather(HeldSlice slice, long from) {
+  private void gather(HeldSlice slice, long from, long enoughBytes) {
     SlicePages before = open.parts.get(slice);
     List<Page> pages = before == null ? new ArrayList<>() : before.pages();
-    long bytes = slice.pages.queuedBytes();
-    slice.pages.moveAllTo(pages);
-    slice.gatheredTo = slice.pages.received();
+    long bytes = slice.pages.moveTo(pages, enoughBytes);
+    slice.gatheredTo = slice.pages.consumed();
     slice.inCalls += before == null ? 1 : 0;
     open.parts.put(slice, slice.gathered(before == null ? from : before.from(), pages));
     openBytes += bytes;

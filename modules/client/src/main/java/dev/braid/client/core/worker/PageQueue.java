@@ -95,12 +95,18 @@ final class PageQueue {
     return message;
   }
 
-  /** Gives up every page that is ready, unread. */
-  void moveAllTo(List<Page> taken) {
-    taken.addAll(pages);
-    pages.clear();
-    queuedBytes = 0;
-    consumed = received;
+  /** Gives up pages that are ready, unread, until they have so many bytes. Returns their size. */
+  long moveTo(List<Page> taken, long enoughBytes) {
+    long bytes = 0;
+    while (!pages.isEmpty() && bytes < enoughBytes) {
+      Page page = pages.poll();
+      taken.add(page);
+      bytes += page.items().length;
+      consumed = page.to();
+    }
+    queuedBytes -= bytes;
+    consumed = pages.isEmpty() ? received : consumed;
+    return bytes;
   }
 
   void discard() {

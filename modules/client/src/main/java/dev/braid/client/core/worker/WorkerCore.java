@@ -73,6 +73,7 @@ public final class WorkerCore implements Link.Listener {
   private final Loop loop;
   private final Contact contact;
   private final Spec spec;
+  private String name;
   private final Owner owner;
   private final Links links;
   private final Inbox inbox;
@@ -102,6 +103,7 @@ public final class WorkerCore implements Link.Listener {
     this.loop = host.loop();
     this.contact = contact;
     this.spec = spec;
+    this.name = spec.name();
     this.owner = owner;
     this.links = new Links(host, contact, this);
     this.routes = new WorkerRoutes(loop, links);
@@ -109,6 +111,10 @@ public final class WorkerCore implements Link.Listener {
         new Inbox(
             loop, spec.limits(), (node, request) -> loop.execute(() -> report(node, request)));
     this.search = new LeaderSearch(links, routes, inbox);
+  }
+
+  public void rename(String other) {
+    name = other;
   }
 
   public Inbox inbox() {
@@ -383,7 +389,7 @@ public final class WorkerCore implements Link.Listener {
         topicId,
         spec.group(),
         spec.id(),
-        spec.name(),
+        name,
         loop.nanos(),
         !paused && !inbox.isStuck(),
         inbox.health(),

@@ -1,0 +1,167 @@
+package dev.braid.archive.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.client.Admin;
+import dev.braid.client.Braid;
+import dev.braid.client.Producer;
+import dev.braid.protocol.model.LaneState;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.SlicePages;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.server.local.Launch;
+import dev.braid.server.local.LocalCluster;
+import dev.braid.view.Health;
+import dev.braid.view.Snapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mirror's steps are taken one at a time, between two real nodes. */
+@Tag("slow")
+@Timeout(300)
+class TrackerIT {
+  private static final TopicSettings KEPT = TopicSettings.DEFAULT.withSplitting(false);
+
+  @TempDir Path folder;
+  private final List<AutoCloseable> open = new ArrayList<>();
+  private final AtomicLong nanos = new AtomicLong();
+  private Braid east;
+  private Admin west;
+  private Pairing pairing;
+  private long lane;
+
+  @BeforeEach
+  void start() throws IOException {
+    east = site("east");
+    west = site("west").admin();
+    east.admin().createTopic("pay", 1, KEPT);
+    pairing = Pairing.open(east.admin(), west, "pay");
+    lane = east.admin().cluster().lanes().getFirst().id();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    for (AutoCloseable each : open.reversed()) {
+      each.close();
+    }
+  }
+
+  @Test
+  void batchesThatWakeAfterTheirLaneIsForgottenStoreNothing() {
+    send();
+    send();
+    List<Runnable> frozen = List.of(prepare(0), prepare(1));
+    prepare(0).run();
+    prepare(1).run();
+    east.admin().deleteGroup("pay", pairing.copiers().name()); // In place of its progress.
+    east.admin().splitLane(lane, 2);
+    east.admin().alterTopic("pay", KEPT.withRetention(Duration.ofMillis(1)));
+    Tracker tracker = new Tracker(pairing, () -> nanos.addAndGet(Duration.ofDays(1).toNanos()));
+    while (standby().copied().lanes().contains(lane)) {
+      tracker.follow(false);
+      LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+    }
+
+    for (Runnable batch : frozen) {
+      assertThatThrownBy(batch::run).matches(StandbyWriter::mayPass);
+    }
+    assertThat(standbyLane().end()).isEqualTo(2);
+  }
+
+  @Test
+  void aSlowBatchOutlivesItsPermit() {
+    send();
+    Runnable slow = prepare(0);
+    Tracker tracker = new Tracker(pairing, nanos::get);
+    tracker.follow(false);
+    nanos.set(Duration.ofHours(1).toNanos());
+    tracker.follow(false);
+    assertThat(Permit.allIn(standby())).isEmpty();
+
+    slow.run();
+    assertThat(standbyLane().end()).isOne();
+  }
+
+  /** The second message is copied before the third is saved, or only with it. */
+  @ParameterizedTest(name = "backlog: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNewTrackerReleasesJustWhatTheSourceHasDropped(boolean backlog) {
+    send();
+    send();
+    List<Runnable> batches = new ArrayList<>(List.of(prepare(0), prepare(1)));
+    if (!backlog) {
+      batches.forEach(Runnable::run);
+    }
+    east.admin().deleteGroup("pay", pairing.copiers().name());
+    east.admin().alterTopic("pay", KEPT.withRetention(Duration.ofSeconds(3)));
+    while (east.admin().locateTimes(lane, 0, 0).start() < 2) {
+      LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+    }
+    east.admin().alterTopic("pay", KEPT);
+    send();
+    batches.add(prepare(2));
+    batches.forEach(Runnable::run);
+    if (backlog) {
+      send(); // As if the standby were at its quota.
+    }
+
+    Tracker tracker = new Tracker(pairing);
+    for (int round = 0; round < 25; round++) {
+      tracker.follow(false);
+    }
+    assertThat(standbyLane().followed()).isEqualTo(2);
+  }
+
+  private Runnable prepare(long offset) {
+    Page page = east.admin().searchLane(lane, Range.ALL, offset, offset + 1);
+    int group = pairing.copiers().id();
+    return Mirror.sinkOf(pairing)
+        .prepare(
+            List.of(new SlicePages(group, lane, Range.ALL, offset, offset + 1, List.of(page))));
+  }
+
+  private Survey standby() {
+    return Survey.of(pairing.standby());
+  }
+
+  private LaneState standbyLane() {
+    return standby().lanes().values().iterator().next();
+  }
+
+  private void send() {
+    try (Producer producer = east.producer("pay")) {
+      producer.send(Message.of("shop", "order", new byte[100])).join();
+    }
+  }
+
+  private Braid site(String name) throws IOException {
+    Launch launch = Launch.DEFAULT.withSettings(Map.of("producer-window-millis", "10000"));
+    LocalCluster cluster =
+        LocalCluster.found(Files.createDirectory(folder.resolve(name)), 1, launch);
+    open.add(cluster);
+    Braid braid = Braid.builder().seeds(cluster.seeds()).timeout(Duration.ofSeconds(90)).build();
+    open.add(braid);
+    while (Health.of(Snapshot.take(braid.admin())).status() != Health.Status.HEALTHY) {
+      LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+    }
+    return braid;
+  }
+}
