@@ -14,8 +14,12 @@ Each limit that the bug pages, tests, journal or manual of a5a6928b admitted, an
 | bookmark-passes-dropped-lines | copies | fixed | [its page](bugs/bookmark-passes-dropped-lines.md) |
 | frozen-copier-repeats | copies | fixed | [its page](bugs/frozen-copier-repeats.md) |
 | promotion-skips-expired, standby-drops-what-a-group-is-owed | copies | fixed | [its page](bugs/promotion-skips-expired.md) |
-| copies-are-asynchronous, old-site-acknowledges-after-a-promotion, old-tail-is-not-appended | copies | not tried | They follow from copying asynchronously, which H6 and H15 promise |
-| copies-get-new-times, switch-dies-after-the-fence | copies | not tried | [The manual](../docs/second-site.md) states both |
+| copies-are-asynchronous, outbox-under-a-restored-cluster | copies | granted by the brief | Every replica has been lost or put back, and B8 needs a majority to survive |
+| old-site-acknowledges-after-a-promotion, old-tail-is-not-appended | copies | no loss was shown | In `MirrorIT.aPromotionKeepsSeeksAndParkedOrdersAndTheOldSiteIsFencedLater`. A source cannot tell a promoted standby from a dead one, so stopping it would take a third site |
+| named-replay-stored-again | producers | not tried: outside the brief | It takes another cluster, or 7 days. The copy has the original ID, unless the principal differs too |
+| credentials-rename-producers | producers | not tried: J21 promises it | If principals shared names, one could stop another's producer |
+| restore-right-forges-messages | copies | not tried: H6 needs it | A restore must give messages their old IDs |
+| copies-get-new-times, switch-dies-after-the-fence | copies | not tried | [The manual](../docs/second-site.md) states both. A copy is later than its original, so a seek to a time gives more, not less |
 | undeclared-restore-skips | disks | fixed, in format 5 | `RolledBackClientsTest.soItIsIfEveryDiskGoesBackAndNoRestoreIsDeclared` |
 | copier-can-miss-a-rollback | disks | fixed, in format 5 | [copier-through-a-rollback](bugs/copier-through-a-rollback.md) |
 | mirror-misses-a-rollback | disks | fixed in format 5, for the 20-bit fingerprint | A standby also compares 32 bits of [the stamp](history-stamps.md). A forced promotion still asks the source nothing |

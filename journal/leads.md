@@ -8,8 +8,8 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | workers | A long call from a lost history may overlap a new one. A worker whose first tunnel fails may lose its slice |
 | groups | A passed sub-key is not listed while its child's log is down. Children may overtake a passed parent for 100 ms after an outage, or 2 s if they are cut off |
 | stamps | An offline read compares no stamps. An offset that is over 256 leaders old is believed |
-| producers | Two copies of a named producer that disagree may store past a conflict. An honest replay may be called skipped if its lane's parents have been retired. `Stats.resends` counts held-up first sends |
-| copies | `mirror status` hides stuck groups. Wholly full disks refuse an archive's receipts. An older relaxed group that is named like a mirror's is left behind by a switch, which names it |
+| producers | If a relay loses a conflicting append and not the next, that one may be stored. An honest replay may be called skipped if its lane's parents have been retired: 20 random lineages did not show it |
+| copies | An older relaxed group that is named like a mirror's is left behind by a switch, which names it |
 | reads | Each read at a lane's end commits an entry, which may use up a full disk's reserve |
 | nodes | Once, with `node/directory` unopenable on all five nodes, one ignored the controller's node as newer |
 | upgrades | Once in five runs, the format was raised just after a node was killed. A heartbeat is believed for 2 s |

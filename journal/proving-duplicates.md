@@ -29,6 +29,5 @@ So a search now ends at a lower number only if the log's memory also says that t
 ## What is left
 
 - The proof ends with retention: one of the first 60 random seeds, which retained 27 KB, had an honest replay fail at every start. The caller may then vouch for its numbers, with `replaying`.
-- By reading: if two copies that disagree send one number at the same moment, the loser's next row may be stored before its conflict is known.
 - A gateway still searches for the records of its own sessions, with other code.
 - [A number that is reused in another log](bugs/number-reused-across-logs.md) is stored.

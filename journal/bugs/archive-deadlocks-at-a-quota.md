@@ -18,7 +18,7 @@ While a principal is at its quota, each node still takes 1 MiB for that principa
 
 ## Cost
 
-A principal can pass its quota by that much for each node, and again when a node restarts. Disks that are wholly full still refuse receipts.
+A principal can pass its quota by that much for each node, and again when a node restarts.
 
 ## Test
 

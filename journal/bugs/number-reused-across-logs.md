@@ -16,11 +16,16 @@ A log knows only the numbers that have reached it, and the floor that came with 
 
 ## Why it is open
 
-No fix can keep promise 6. Take a log that is offered number 95, and cannot hear from a second log. Either the second has stored another 95, or it has not, and the first sees the same in both cases.
-To refuse in one it must wait in both. So one log's failover would hold up every named write of the topic. The same holds for any single place that would record each number.
+No fix is possible while a lane takes writes whenever its producer reaches a majority of its replicas (B14).
+
+1. Take two logs with no node in common, and cut the cluster between them. Each side has a copy of the producer.
+2. If only the first side is offered number 95, that is honest, so it must store it. The same holds for the second.
+3. If both are, with different messages, each side sees exactly what it saw alone. So both store it.
+
+A register of numbers, on any quorum, would be out of reach of one side. Without a cut, it would still make one log's failover hold up every named write of the topic (B17).
 
 Asking every log only when a producer starts would miss copies that run together, and would still stop a restarted producer for a log that it does not use. Neither was built.
 
 ## Test
 
-`ProvedDuplicatesTest.aNumberThatIsReusedInAnotherLogIsAConflict`.
+`ProvedDuplicatesTest.aNumberThatIsReusedInAnotherLogIsAConflict`. `DisagreeingCopiesTest.aNameIsServedOnBothSidesOfAPartition` shows the first two steps.

@@ -20,6 +20,7 @@ import dev.braid.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Disks that are filled by Braid itself, and that nobody else will empty. */
@@ -86,6 +87,23 @@ class DiskFillTest {
     write(cluster.admin().openLanes(TOPIC), 10);
     cluster.finish();
     assertThat(cluster.history().sends().stream().skip(earlier)).allMatch(Sent::isSaved);
+  }
+
+  /** An archive's copiers let retention go on only by sending receipts. */
+  @Test
+  void fullDisksTakeAFewReceipts() {
+    String receipts = TOPIC + ".archive-0123abcd";
+    cluster.admin().createTopic(receipts, 1, TopicSettings.DEFAULT.withSplitting(false));
+    SimProducer copier = cluster.producer(receipts);
+    cluster.nodes().forEach(node -> node.machine().disk().leaveFree(RESERVE - MIB / 2));
+    world.runFor(5 * SECOND);
+
+    List<Sent> sends =
+        Stream.generate(() -> copier.send("receipts", "", MESSAGE_BYTES)).limit(200).toList();
+    world.runFor(20 * SECOND);
+
+    assertThat(sends.subList(0, 10)).allMatch(Sent::isSaved);
+    assertThat(free()).allMatch(bytes -> bytes > RESERVE / 2);
   }
 
   /** The full node's log is too far behind to apply the delete that frees its disk. */

@@ -86,6 +86,10 @@ public final class WriteQuotas {
         : refuse(principal, Rules.BYTES_PER_SECOND);
   }
 
+  public static boolean isOfReceipts(TopicInfo topic) {
+    return RECEIPTS.matcher(topic.name()).matches();
+  }
+
   private boolean admitsOverQuota(Full topic, long bytes) {
     return topic.isOfReceipts
         && receiptBytes.merge(topic.principal, bytes, Long::sum) <= RECEIPT_BYTES_OVER_QUOTA;
@@ -197,12 +201,7 @@ public final class WriteQuotas {
             topic ->
                 full.stream()
                     .filter(it -> fills(it, topic))
-                    .map(
-                        it ->
-                            new Full(
-                                it.principal(),
-                                it.holds(topic),
-                                RECEIPTS.matcher(topic.name()).matches())))
+                    .map(it -> new Full(it.principal(), it.holds(topic), isOfReceipts(topic))))
         .toList();
   }
 

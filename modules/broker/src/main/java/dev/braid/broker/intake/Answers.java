@@ -58,6 +58,9 @@ final class Answers {
     LaneQueue<Arrival> queue = arrival.queue;
     if (queue != null) {
       queue.count(-arrival.count(), -arrival.recordBytes(), arrival.deferred);
+      if (arrival.isNumbered()) {
+        numbered.queued.remove(arrival);
+      }
       if (verdict != Verdict.SAVED) {
         quotas.onRefused(arrival.topic, arrival.length);
       }

@@ -1,11 +1,13 @@
 package dev.braid.broker.intake;
 
 import dev.braid.broker.HeapBudget;
+import dev.braid.broker.access.WriteQuotas;
 import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.cluster.TopicSizes;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
+import dev.braid.log.store.Entry;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicInfo;
@@ -54,6 +56,9 @@ final class TopicQuotas {
    */
   private static final int GROWTH_DIVISOR = 8;
 
+  /** Archives make room only by sending receipts, so those may take this part of the reserve. */
+  private static final int RECEIPTS_DIVISOR = 16;
+
   private static final class Usage {
     final TopicInfo topic;
     final Lane anyLane;
@@ -80,6 +85,7 @@ final class TopicQuotas {
   private final LeaderContext context;
   private final Int2ObjectHashMap<Usage> byTopic = new Int2ObjectHashMap<>();
   private final RefusedBytes refused = new RefusedBytes();
+  private long lentBytes;
   private long recountAt;
   private long catalogVersion;
   private List<Usage> oldestFirst = List.of();
@@ -106,6 +112,17 @@ final class TopicQuotas {
       return "topic " + name + " has too many producers in log " + context.log();
     }
     return null;
+  }
+
+  /** Whether an append may be taken though the disks are full. */
+  boolean lendsReserve(Lane lane, int bytes) {
+    Usage usage = byTopic.get(lane.info().topic());
+    long most =
+        context.tuning().diskReserveBytes() / RECEIPTS_DIVISOR / context.tuning().logsPerNode();
+    boolean lends =
+        usage != null && WriteQuotas.isOfReceipts(usage.topic) && lentBytes + bytes < most;
+    lentBytes += lends ? bytes + Entry.HEADER_BYTES : 0;
+    return lends;
   }
 
   /** It follows the free space at once. If there is none, the intake says that instead. */
@@ -194,6 +211,7 @@ final class TopicQuotas {
 
   void tick() {
     refused.tick(context.nanos());
+    lentBytes = context.replica().availableBytes() > 0 ? 0 : lentBytes;
     if (context.nanos() >= recountAt || catalogVersion != context.lanes().catalog().version()) {
       recountAt = context.nanos() + RECOUNT_NANOS;
       catalogVersion = context.lanes().catalog().version();

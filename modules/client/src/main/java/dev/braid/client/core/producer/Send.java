@@ -44,7 +44,10 @@ public abstract class Send extends IntrusiveList.Element {
   /** Attempts at the present lane that may have been written. */
   int doubts;
 
+  /** Its lane is not to count it as heat, since it is sent again or has been held up. */
   boolean resent;
+
+  boolean hasLeft;
 
   /** It failed for a reason that does not pass, as a deleted topic or a stopped producer. */
   boolean rejected;

@@ -230,9 +230,10 @@ final class Transmitter {
           0,
           send.record.length);
 
-      if (send.resent) {
+      if (send.hasLeft && send.resent) {
         resends++;
       }
+      send.hasLeft = true;
       send.resent = true;
     }
   }

@@ -1,0 +1,57 @@
+package dev.braid.broker.intake;
+
+import dev.braid.broker.lane.Append;
+import dev.braid.protocol.model.Records;
+import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * What the numbered appends in a log's queue will cover once they are applied. Its keys are hashes,
+ * since a false match only makes a producer send again.
+ */
+final class QueuedNumbers {
+  private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
+  private final Long2LongCounterMap counts = new Long2LongCounterMap(0);
+  private final Long2LongHashMap highest = new Long2LongHashMap(Long.MIN_VALUE);
+  private final Long2LongCounterMap records = new Long2LongCounterMap(0);
+
+  void add(Append append) {
+    raise(append.producer, append.numbering.floor() - 1);
+    raise(laneKey(append), append.counter());
+    records.incrementAndGet(recordKey(append));
+  }
+
+  void remove(Append append) {
+    release(append.producer);
+    release(laneKey(append));
+    records.decrementAndGet(recordKey(append));
+  }
+
+  /** Whether they may pass this append's number without storing its record. */
+  boolean mayConflictWith(Append append) {
+    return append.counter() <= Math.max(highest.get(append.producer), highest.get(laneKey(append)))
+        && !records.containsKey(recordKey(append));
+  }
+
+  private void raise(long key, long number) {
+    counts.incrementAndGet(key);
+    highest.put(key, Math.max(highest.get(key), number));
+  }
+
+  private void release(long key) {
+    if (counts.decrementAndGet(key) == 0) {
+      highest.remove(key);
+    }
+  }
+
+  private static long laneKey(Append append) {
+    return append.producer + SPREAD * append.lane;
+  }
+
+  private static long recordKey(Append append) {
+    return append.producer
+        + SPREAD * append.counter()
+        + Records.checksum(append.bytes(), append.recordAt());
+  }
+}
