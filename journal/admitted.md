@@ -15,7 +15,7 @@ Each limit that the bug pages, tests, journal or manual of a5a6928b admitted, an
 | frozen-copier-repeats | copies | fixed | [its page](bugs/frozen-copier-repeats.md) |
 | promotion-skips-expired, standby-drops-what-a-group-is-owed | copies | fixed | [its page](bugs/promotion-skips-expired.md) |
 | copies-are-asynchronous, outbox-under-a-restored-cluster | copies | granted by the brief | Every replica has been lost or put back, and B8 needs a majority to survive |
-| old-site-acknowledges-after-a-promotion, old-tail-is-not-appended | copies | no loss was shown | In `MirrorIT.aPromotionKeepsSeeksAndParkedOrdersAndTheOldSiteIsFencedLater`. A source cannot tell a promoted standby from a dead one, so stopping it would take a third site |
+| old-site-acknowledges-after-a-promotion, old-tail-is-not-appended | copies | not tried: no fix with two sites | The messages stay at the old site. A source cannot tell a promoted standby from a dead one, so stopping it would take a third site |
 | named-replay-stored-again | producers | not tried: outside the brief | It takes another cluster, or 7 days. The copy has the original ID, unless the principal differs too |
 | credentials-rename-producers | producers | not tried: J21 promises it | If principals shared names, one could stop another's producer |
 | restore-right-forges-messages | copies | not tried: H6 needs it | A restore must give messages their old IDs |
