@@ -46,6 +46,10 @@ final class SocketWork {
     }
   }
 
+  long clientWaitNanos() {
+    return clients == null ? 0 : clients.reads().longestWaitNanos(it -> it.queuedAt);
+  }
+
   private boolean hasLargeWrite() {
     for (NettyConnection peer : toWrite) {
       if (peer.queuedBytes() >= LARGE_WRITE_BYTES) {

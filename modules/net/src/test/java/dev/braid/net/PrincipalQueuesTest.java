@@ -50,6 +50,19 @@ class PrincipalQueuesTest {
   }
 
   @Test
+  void aSocketThatKeepsItsPlaceHidesNoneThatHasWaitedLonger() {
+    PrincipalQueues<Long> byTime = new PrincipalQueues<>(queuedAt -> {});
+    long hour = TimeUnit.HOURS.toNanos(1);
+    byTime.nameless.add(System.nanoTime(), false);
+    byTime.of("busy").add(System.nanoTime() - hour, false);
+    byTime.of("busy").add(System.nanoTime(), true);
+    assertThat(byTime.longestWaitNanos(queuedAt -> queuedAt)).isGreaterThanOrEqualTo(hour);
+
+    byTime.serveFor(Long.MAX_VALUE);
+    assertThat(byTime.longestWaitNanos(queuedAt -> queuedAt)).isZero();
+  }
+
+  @Test
   void onePrincipalsRequestsKeepTheirOrderAcrossTurns() {
     List<String> names = List.of("a", "b", "c", "d");
     names.forEach(name -> add("only", name, 1));

@@ -26,6 +26,7 @@ public final class GroupMembers {
   /** Well over the time that a worker takes to open a tunnel, or to join by another gateway. */
   private static final long ALONE_NANOS = 15 * Clock.SECOND;
 
+  final Lateness lateness;
   private final Clock clock;
   private final Map<Long, Member> members = new TreeMap<>();
 
@@ -45,7 +46,8 @@ public final class GroupMembers {
   private long aloneFrom;
   private long aloneTo;
 
-  GroupMembers(Clock clock) {
+  GroupMembers(Clock clock, Lateness lateness) {
+    this.lateness = lateness;
     this.clock = clock;
   }
 
@@ -53,7 +55,7 @@ public final class GroupMembers {
     long now = clock.nanos();
     Member member = members.get(status.worker());
     double before = member == null ? 0 : availableWeightOf(member, now);
-    member = members.computeIfAbsent(status.worker(), id -> new Member());
+    member = members.computeIfAbsent(status.worker(), id -> new Member(lateness));
     byId.put(status.worker(), member);
     member.hear(client, status, nodes, now);
     if (status.taking() || status.slices() > 0) {
@@ -112,9 +114,7 @@ public final class GroupMembers {
   boolean isAtWorkBefore(int group) {
     for (Member member : members()) {
       int oldest = member.status().oldestGroup();
-      if (oldest != 0
-          && oldest < group
-          && clock.nanos() - member.heardAt() < Limits.LEASE_WAIT_NANOS) {
+      if (oldest != 0 && oldest < group && member.silentNanos() < Limits.LEASE_WAIT_NANOS) {
         return true;
       }
     }
@@ -210,7 +210,7 @@ public final class GroupMembers {
     long now = clock.nanos();
     if (now >= refreshAt) {
       refreshAt = now + REFRESH_NANOS;
-      members.values().removeIf(member -> now - member.heardAt() > 2 * Limits.LEASE_NANOS);
+      members.values().removeIf(member -> member.silentNanos() > 2 * Limits.LEASE_NANOS);
       if (byId.size() > members.size()) {
         byId.clear();
         byId.putAll(members);

@@ -32,6 +32,7 @@ public final class Member {
   /** By log: the last message that hung a call, for as long as it takes no work. */
   final Map<Integer, PeerMessage.Hung> hungOn = new TreeMap<>();
 
+  private final Lateness lateness;
   private Client client;
   private SampleGuide guide;
   private double weight;
@@ -41,7 +42,9 @@ public final class Member {
   /** Oldest first: a sample of those that a lease could still answer, when commits are slow. */
   private final ArrayDeque<Heard> older = new ArrayDeque<>();
 
-  private long vouchedAt = Long.MIN_VALUE;
+  /** When it was last heard or vouched for, by {@link Lateness#listenedNanos}. */
+  private long heardAt;
+
   private long unsaturatedAt;
   private boolean hasEverSucceeded;
 
@@ -52,9 +55,16 @@ public final class Member {
   private int promisedSlices;
   private long promisedAt;
 
+  Member(Lateness lateness) {
+    this.lateness = lateness;
+  }
+
   void hear(Client from, Request.Status status, int nodes, long now) {
-    vouchedAt = status.stampNanos() == Request.Status.VOUCHED ? now : vouchedAt;
-    if (latest != null && status.stampNanos() < latest.status.stampNanos()) {
+    boolean isOld = latest != null && status.stampNanos() < latest.status.stampNanos();
+    if (!isOld || status.stampNanos() == Request.Status.VOUCHED) {
+      heardAt = lateness.listenedNanos();
+    }
+    if (isOld) {
       return; // From a voucher, or a connection that it has since replaced.
     }
     guide = from == client ? guide : new SampleGuide(from);
@@ -106,8 +116,8 @@ public final class Member {
     return latest.status;
   }
 
-  long heardAt() {
-    return Math.max(latest.at, vouchedAt);
+  long silentNanos() {
+    return lateness.listenedNanos() - heardAt;
   }
 
   /** The last status heard no later than a time; or null. */

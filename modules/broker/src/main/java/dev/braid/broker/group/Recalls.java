@@ -24,7 +24,7 @@ final class Recalls {
   Recalls(LeaderContext context, WorkerRegistry registry) {
     this.registry = registry;
     this.context = context;
-    this.inheritedUntil = context.nanos() + Limits.LEASE_WAIT_NANOS;
+    this.inheritedUntil = registry.lateness.listenedNanos() + Limits.LEASE_WAIT_NANOS;
   }
 
   void add(SliceSender sender) {
@@ -46,7 +46,7 @@ final class Recalls {
 
   /** The versions of the departures that this log has adopted, and whose workers have let go. */
   List<Long> ended() {
-    if (context.nanos() < inheritedUntil) {
+    if (registry.lateness.listenedNanos() < inheritedUntil) {
       return List.of();
     }
     List<GroupInfo> held =

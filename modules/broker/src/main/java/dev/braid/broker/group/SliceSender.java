@@ -118,7 +118,8 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     this.committed = handled;
     this.consumed = handled;
     this.reports = new ReportCheck(groupLane.lane, inherited);
-    this.lease = new SliceLease(inherited && worker != 0, context.nanos());
+    this.lease =
+        new SliceLease(groupLane.members().lateness, inherited && worker != 0, context.nanos());
   }
 
   /** Null if it has no worker, or that worker is not known here. */
@@ -264,7 +265,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
    * newer one.
    */
   long renew() {
-    return lease.renew(announce() ? member().heardBy(context.proposals().confirmedAt()) : null);
+    return announce() ? lease.renew(member(), context.proposals().confirmedAt()) : 0;
   }
 
   boolean awaitsFirstLease() {

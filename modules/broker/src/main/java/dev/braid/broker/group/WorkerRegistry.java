@@ -29,6 +29,7 @@ public final class WorkerRegistry {
 
   private record Name(int topic, String group) {}
 
+  final Lateness lateness;
   private final NodeContext node;
   private final long startedAt;
   private final Function<Integer, GroupMembers> newTeam;
@@ -39,13 +40,15 @@ public final class WorkerRegistry {
   public WorkerRegistry(NodeContext node) {
     this.node = node;
     this.startedAt = node.nanos();
-    this.newTeam = _ -> new GroupMembers(node.loop());
+    this.lateness = new Lateness(node.loop());
+    this.newTeam = _ -> new GroupMembers(node.loop(), lateness);
   }
 
   /** Whether a log of this age may have gone back as this node started, and forgotten a lease. */
   boolean mayHaveLostLeases(long logUptimeMillis) {
     long upNanos = node.nanos() - startedAt;
-    return upNanos < Limits.LEASE_WAIT_NANOS && upNanos / Clock.MILLISECOND < logUptimeMillis;
+    return upNanos - lateness.excusedNanos() < Limits.LEASE_WAIT_NANOS
+        && upNanos / Clock.MILLISECOND < logUptimeMillis;
   }
 
   public GroupMembers members(GroupInfo group) {
@@ -146,8 +149,12 @@ public final class WorkerRegistry {
         .toList();
   }
 
-  /** Forgets groups that have been deleted. */
-  public void prune() {
+  public void tick() {
+    lateness.tick();
+    forgetDeletedGroups();
+  }
+
+  private void forgetDeletedGroups() {
     groups.forEach(
         (name, byFirstId) ->
             byFirstId

@@ -13,6 +13,14 @@ public interface Loop extends Clock, Executor {
 
   void schedule(long delayNanos, Runnable task);
 
+  /**
+   * For how long the longest-waiting client's socket has gone unread. A node reads clients for only
+   * a part of each turn, so its timers may be on time while this is seconds.
+   */
+  default long clientWaitNanos() {
+    return 0;
+  }
+
   /** False for a simulated loop, which has no thread of its own. */
   default boolean isCurrentThread() {
     return false;

@@ -20,7 +20,7 @@ final class SimProcess implements Loop, Network {
   /** About what a real node reads in the half millisecond that clients have of each turn. */
   private static final int CLIENT_EVENTS_PER_TURN = 32;
 
-  private record ClientFrame(int events, Runnable read) {}
+  private record ClientFrame(int events, Runnable read, long at) {}
 
   private final World world;
   private final Machine machine;
@@ -113,10 +113,15 @@ final class SimProcess implements Loop, Network {
    * turn, so their backlog waits in their sockets, and not ahead of peers and timers.
    */
   void deliverFromClient(int events, Runnable read) {
-    unread.add(new ClientFrame(events, read));
+    unread.add(new ClientFrame(events, read, world.now()));
     if (!isReadingClients) {
       readClients();
     }
+  }
+
+  @Override
+  public long clientWaitNanos() {
+    return unread.isEmpty() ? 0 : world.now() - unread.element().at;
   }
 
   boolean queuesClients() {

@@ -11,7 +11,7 @@ import java.util.Map;
 /**
  * The handler calls that one group has under way. No sub-key is in two of them at once, unless the
  * earlier has timed out or its worker has failed: it has stopped, or the leader of the slice has
- * not heard from it.
+ * not heard from it and has given it to another.
  */
 public final class Calls {
   /** A replayed dead letter names no lane, so any leader may be that of its slice. */
@@ -80,9 +80,11 @@ public final class Calls {
      * tenth fast.
      */
     private boolean isExcused(Call call, Call later) {
+      boolean wasMissed =
+          missedAt.getOrDefault(call.log, Long.MIN_VALUE) >= call.beganAt
+              || missedAt.getOrDefault(later.log, Long.MIN_VALUE) >= call.beganAt;
       return stopped
-          || missedAt.getOrDefault(call.log, Long.MIN_VALUE) >= call.beganAt
-          || missedAt.getOrDefault(later.log, Long.MIN_VALUE) >= call.beganAt
+          || (wasMissed && later.caller != this)
           || world.now() - call.beganAt >= timeoutNanos / 10 * 9;
     }
   }

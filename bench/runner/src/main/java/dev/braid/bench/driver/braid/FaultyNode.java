@@ -57,6 +57,11 @@ public final class FaultyNode implements Decorators {
     }
 
     @Override
+    public long clientWaitNanos() {
+      return real.clientWaitNanos();
+    }
+
+    @Override
     public boolean isCurrentThread() {
       return real.isCurrentThread();
     }

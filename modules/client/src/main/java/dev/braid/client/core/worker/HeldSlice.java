@@ -3,6 +3,7 @@ package dev.braid.client.core.worker;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.FailedAttempts;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.SlicePages;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
@@ -49,6 +50,8 @@ final class HeldSlice {
 
   /** Unfinished messages whose predecessors have been handled, and that have never failed. */
   final ArrayDeque<Pending> unblocked = new ArrayDeque<>();
+
+  final Overlaps overlaps = new Overlaps();
 
   private final Reply.Assign assign;
   private final NavigableMap<Long, FailedAttempts> failed = new TreeMap<>();
@@ -199,6 +202,10 @@ final class HeldSlice {
   Request.Return toReturn() {
     return new Request.Return(
         grant, handled(), overtaken(), timedOutBelow, pages.held(), failedAttempts());
+  }
+
+  Range range() {
+    return assign.range();
   }
 
   int group() {

@@ -239,9 +239,12 @@ public final class Inbox {
       giveUp(node, new Request.Return(assign.grant(), 0));
       return;
     }
-    HeldSlice slice =
-        slices.computeIfAbsent(assign.grant(), grant -> new HeldSlice(assign, clock.nanos()));
-    if (!slice.isOf(assign)) {
+    HeldSlice slice = slices.get(assign.grant());
+    if (slice == null) {
+      slice = new HeldSlice(assign, clock.nanos());
+      Overlaps.add(slice, slices.values());
+      slices.put(slice.grant, slice);
+    } else if (!slice.isOf(assign)) {
       // A log that has gone back has used the grant again, so the slice's offsets must not reach
       // it.
       giveUp(node, new Request.Return(assign.grant(), 0));
@@ -349,6 +352,7 @@ public final class Inbox {
   private void giveBack(HeldSlice slice, long now) {
     slice.advanceTo(HeldSlice.State.RETURNED, now);
     slices.remove(slice.grant);
+    Overlaps.remove(slice);
     scheduler.forget(slice);
     shareBuffer();
     giveUp(slice.node, slice.toReturn());

@@ -125,6 +125,13 @@ final class Retries {
     suspects.addFirst(message);
   }
 
+  /** A message that has yet to be called under this grant waits here, and then goes alone. */
+  void putOff(Pending message, long until) {
+    message.batchLimit = 1;
+    message.retryAt = until;
+    backingOff.add(message);
+  }
+
   boolean isEmpty() {
     return suspects.isEmpty() && backingOff.isEmpty();
   }
@@ -159,6 +166,7 @@ final class Retries {
   private static boolean mayTry(Pending message, long now) {
     HeldSlice slice = message.slice;
     return (slice.mayCall(now) || (message.failures > 0 && slice.mayRetryInDrain(message, now)))
+        && !slice.overlaps.haveCallWith(message)
         && (!isAtLimit(slice) || message.failures > 0 || message == slice.unfinished.first());
   }
 
@@ -169,7 +177,9 @@ final class Retries {
   private boolean fillWithOldest(List<Pending> call, long now) {
     for (Iterator<Pending> all = suspects.iterator(); all.hasNext(); ) {
       Pending message = all.next();
-      if (message == message.slice.unfinished.first() && message.slice.mayCall(now)) {
+      if (message == message.slice.unfinished.first()
+          && message.slice.mayCall(now)
+          && mayTry(message, now)) {
         all.remove();
         message.join(call);
         return true;

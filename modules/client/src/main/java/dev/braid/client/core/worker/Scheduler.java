@@ -180,7 +180,7 @@ final class Scheduler {
               && isRunnable(slice, now)
               && !awaitsRoomToRead(slice, call);
           turn--) {
-        take(slice, call, alone ? 1 : limit);
+        take(slice, call, alone ? 1 : limit, now);
       }
       limit = alone && !call.isEmpty() ? 1 : limit;
       offer(slice, now);
@@ -194,9 +194,12 @@ final class Scheduler {
         && (running > timedOut || !call.isEmpty());
   }
 
-  private void take(HeldSlice slice, List<Pending> call, int limit) {
+  private void take(HeldSlice slice, List<Pending> call, int limit, long now) {
     Pending message = slice.unblocked.isEmpty() ? read(slice) : slice.unblocked.poll();
     if (message == null || (message.isBlocked() && message.predecessor.call != call)) {
+      return;
+    } else if (slice.overlaps.haveCallWith(message)) {
+      retries.putOff(message, now);
       return;
     }
     for (; message != null && call.size() < limit; message = message.successor) {
