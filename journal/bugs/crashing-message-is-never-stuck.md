@@ -1,6 +1,6 @@
 # crashing-message-is-never-stuck
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -18,8 +18,14 @@ In the control the program answers `retry`. The message is listed and skipped, a
 
 ## Fix
 
-None yet. Report the failure as the slice is returned. For workers that die, have the leader list the first message of a slice that has lost several workers at one offset.
+When the program fails, its oldest unanswered message takes the path of [a call that has timed out](timed-out-message-is-never-isolated.md), by a `HandlerEndedException`. It is reported and isolated, and at later starts other messages go first. The other unanswered calls count as never made.
+
+A message that [kills the worker's own process](message-kills-its-worker.md) is still not found.
+
+## Cost
+
+A program that works on several messages at once, or that fails on all, may have a sound message listed as stuck until it is next handled.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/edges/crashing-message-is-never-stuck).
+`ConsumeIT.aMessageThatEndsItsProgramIsStuckAloneAndCanBeSkipped`.

@@ -1,6 +1,6 @@
 # exec-timeout-is-never-stuck
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,15 @@
 - **Effect:** 3 of 99 other merchants' payments were handled in five runs. Neither health nor `describe` names the message, and `group skip` answers "is not stuck on" it. `dead-letter` looks it up in the same way.
 - **Runs:** 3 of 3. **Control** (the program answers `retry`): named, skipped, 99 of 99.
 - **Cause:** the worker's own timeout is 128 times longer (`SinkFeeder.java:63`), so `ProgramSink.java:128` ends the call as a plain first failure, which is not reported (`Inbox.java:168`).
-- **Fix:** report the overdue message as a timeout before the worker leaves. With the fix of timed-out-message-is-never-isolated, that frees the other keys.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+That of [crashing-message-is-never-stuck](crashing-message-is-never-stuck.md): `consume` kills the program, and its oldest unanswered message counts as timed out.
+
+## Cost
+
+As there.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/groups/exec-timeout-is-never-stuck.sh).
+`ConsumeIT.aMessageThatEndsItsProgramIsStuckAloneAndCanBeSkipped`.

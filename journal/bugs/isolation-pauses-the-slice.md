@@ -10,7 +10,7 @@ After one message had failed briefly, other keys waited for its slice's slowest 
 
 ## Cause
 
-The slice is recalled to isolate the message, and cannot change hands during a call. While its calls are unusually slow it reads on (`HeldSlice.isDrainDeferred`), but that only puts the pause off: until such calls are the usual ones, or for `handlerTimeout`. It then begins no call until the last has ended. The failed message was not retried meanwhile.
+The slice is recalled to isolate the message, and cannot change hands during a call. While its calls are unusually slow it reads on (`HeldSlice.isDrainDeferred`), but that only puts the pause off: until those that began before the recall have ended. It then begins no call until the last has ended. The failed message was not retried meanwhile.
 
 ## Fix
 

@@ -1,6 +1,6 @@
 # timed-out-slice-returns-to-its-worker
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,15 @@
 - **Effect:** a payment timed out 19 times in a row on that worker, and was unhandled after 60 s, beside two sound and idle workers. `describe` shows the worker as `taking`.
 - **Runs:** 2 of 2, and 2 of 3 with eight lanes. **Control** (it throws at once): all 40 were handled.
 - **Cause:** `DeliveryManager.java:291` gives a timed-out slice to the lightest worker, which is that same one if it has fewer slices. And `Inbox.java:164` counts no timed-out call against its health, so it is never `failing`.
-- **Fix:** choose by `members.another(sender.worker, ...)` after a timeout, and count timeouts in `CallOutcomes`.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+No part of a slice goes back to the worker on which it has just timed out, unless there is no other. That holds for batches too. A single call that times out counts against its worker's health.
+
+## Cost
+
+None.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/groups/timed-out-slice-returns-to-its-worker.sh).
+`SlowFailuresTest.whatTimesOutGoesToAnotherWorker`.

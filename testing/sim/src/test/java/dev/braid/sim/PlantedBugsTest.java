@@ -139,7 +139,7 @@ class PlantedBugsTest {
   @CsvSource(
       textBlock =
           """
-          an outage counts against a message, client.core.worker.Inbox, blamesMessage, true, ONLY_POISON
+          an outage counts against a message, client.core.worker.HandlerErrors, blamesMessage, true, ONLY_POISON
           progress passes a lost dead letter, broker.group.DeadLetterWriter, isAcknowledged, true, SAVED
           children start before the dead letters, broker.lane.Parking, isSettledAt, true, NO_GAPS
           live messages overtake a replay, broker.group.ReplaySender, isComplete, true, NO_GAPS

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code consume} commits nothing that is unanswered, or still in a pipe. */
 class ConsumeIT {
@@ -35,6 +37,7 @@ class ConsumeIT {
         id=${BASH_REMATCH[1]} value=${BASH_REMATCH[2]}
         case $value:$1 in
           100:dies) kill -9 $$ ;;
+          100:hangs) sleep 600 ;;
           100:stutters) printf %s "$id" && exit 3 ;;
           100:ignores) continue ;;
           100:chats) echo scoring && continue ;;
@@ -77,6 +80,25 @@ class ConsumeIT {
     consume(0, "--exec 'bash program retries' --idle 20s --count " + (MESSAGES - 100));
     awaitLag(0);
     assertThat(handled()).hasSize(MESSAGES);
+  }
+
+  /** A supervisor starts it again each time. */
+  @ParameterizedTest
+  @ValueSource(strings = {"dies", "hangs"})
+  void aMessageThatEndsItsProgramIsStuckAloneAndCanBeSkipped(String how) throws IOException {
+    int waiting = (MESSAGES - 100 + ORDERS - 1) / ORDERS;
+    for (int starts = 0; starts == 0 || handled().size() < MESSAGES - waiting; starts++) {
+      assertThat(starts).as("starts before the other orders are handled").isLessThan(12);
+      consume(1, "--exec 'bash program " + how + "' --handler-timeout 3s");
+    }
+    Wait.until(() -> assertThat(lag().stuck()).singleElement().matches(it -> it.offset() == 100));
+
+    String skip = "./braid group skip pay fraud %s --timeout 90s --seeds %s";
+    Release.Ended skipped =
+        release.shell(skip.formatted(lag().stuck().getFirst().id(), cluster.seeds()));
+    assertThat(skipped.status()).as(skipped.err()).isZero();
+    consume(0, "--exec 'bash program " + how + "' --count " + (waiting - 1));
+    assertThat(handled()).hasSize(MESSAGES - 1).doesNotContain(100);
   }
 
   @Test

@@ -210,7 +210,7 @@ final class Balancer {
                 new Command.Reader(
                     parent.group.id(),
                     piece.range(),
-                    members.give(load * piece.share(), piece.range().start() + context.log())))
+                    members.give(load * piece.share(), piece.range().start() + context.log(), 0)))
         .toList();
   }
 

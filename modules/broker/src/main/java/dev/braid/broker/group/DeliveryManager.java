@@ -285,12 +285,7 @@ public final class DeliveryManager {
     SliceSender sender = heldBy(joined, returned.grant());
     if (sender != null) {
       LaneDelivery delivery = deliveryOf(sender);
-      sender.onReturn(returned);
-      if (returned.timedOutBelow() > sender.nextOffset()) {
-        delivery.failures.onTimeout(sender, returned.timedOutBelow());
-      } else if (sender.successors().isEmpty()) {
-        delivery.failures.onEviction(sender);
-      }
+      delivery.failures.onReturn(sender, returned);
       delivery.move(sender, 0);
       proceed(delivery, sender);
     }

@@ -93,8 +93,23 @@ final class Failures {
     return of(sender).map(it -> it.failure.attempts()).orElse(0);
   }
 
+  void onReturn(SliceSender sender, Request.Return returned) {
+    sender.onReturn(returned);
+    if (returned.timedOutBelow() > sender.nextOffset()) {
+      onTimeout(sender, returned.timedOutBelow());
+    }
+    if (sender.successors().isEmpty()) {
+      onReturnedUnasked(sender);
+    }
+  }
+
+  /** Whether a call that may have held the sender's next message has timed out on its worker. */
+  boolean hasTimedOut(SliceSender sender) {
+    return workersOfBatchesAhead(sender).contains(sender.worker);
+  }
+
   /** The sender was returned after a timeout, which does not say which message of a batch hung. */
-  void onTimeout(SliceSender sender, long below) {
+  private void onTimeout(SliceSender sender, long below) {
     timedOut.removeIf(
         it -> isReplacedBy(it, sender) || slices.senders().stream().noneMatch(it::isAheadOf));
     timedOut.add(new TimedOut(sender.worker, sender.range, sender instanceof ReplaySender, below));
@@ -106,10 +121,10 @@ final class Failures {
   }
 
   /**
-   * The sender was returned unasked, as it is when a failing message takes too much of a buffer.
-   * That may be before its attempts there are up, every time, so it changes workers now.
+   * As when a message times out, ends its handler, or fails and takes too much of a buffer. That
+   * may be before its attempts there are up, every time, so it changes workers now.
    */
-  void onEviction(SliceSender sender) {
+  private void onReturnedUnasked(SliceSender sender) {
     of(sender)
         .ifPresent(
             message -> {

@@ -152,10 +152,11 @@ public final class GroupMembers {
   }
 
   /** The live worker with the least to do. The salt breaks ties differently for each chooser. */
-  private Optional<Member> lightest(long salt) {
+  private Optional<Member> lightest(long salt, long shunned) {
     return live().stream()
         .min(
-            Comparator.comparingDouble(Member::burden)
+            Comparator.comparing((Member member) -> member.id() == shunned)
+                .thenComparingDouble(Member::burden)
                 .thenComparingLong(
                     member -> (member.id() ^ salt) * 0x9E3779B97F4A7C15L * (salt | 1)));
   }
@@ -174,9 +175,11 @@ public final class GroupMembers {
             .min(Comparator.comparingDouble(Member::burden));
   }
 
-  /** Chooses a worker for a load, or 0 if there is none. */
-  long give(double load, long salt) {
-    Optional<Member> chosen = lightest(salt);
+  /**
+   * Chooses a worker for a load, the shunned one only if there is no other; or 0 if there is none.
+   */
+  long give(double load, long salt, long shunned) {
+    Optional<Member> chosen = lightest(salt, shunned);
     chosen.ifPresent(member -> member.promise(load, 1, clock.nanos()));
     return chosen.map(Member::id).orElse(0L);
   }

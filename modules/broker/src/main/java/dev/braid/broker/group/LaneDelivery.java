@@ -404,7 +404,9 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
    * A slice that starts where the sender stopped. A worker of 0 is chosen now, if one is needed.
    */
   private Slice succeed(SliceSender sender, Range range, long worker) {
-    long chosen = worker != 0 || isDone(sender) ? worker : members().give(0, sender.grant);
+    long shunned = failures.hasTimedOut(sender) ? sender.worker : 0;
+    boolean isChosen = (worker != 0 && worker != shunned) || isDone(sender);
+    long chosen = isChosen ? worker : members().give(0, sender.grant, shunned);
     return new Slice(0, range, sender.handledIn(range), chosen);
   }
 

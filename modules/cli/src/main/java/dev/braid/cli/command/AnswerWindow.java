@@ -1,5 +1,6 @@
 package dev.braid.cli.command;
 
+import dev.braid.client.core.worker.HandlerEndedException;
 import dev.braid.protocol.model.SubKey;
 import java.time.Duration;
 import java.util.HashSet;
@@ -40,7 +41,7 @@ final class AnswerWindow {
       wait();
     }
     if (closed) {
-      throw new IllegalStateException("the program has failed");
+      throw new HandlerEndedException("the program has failed", false);
     }
     long now = System.nanoTime();
     Sent earlier = unanswered.putIfAbsent(id, new Sent(now, subKey, answer));

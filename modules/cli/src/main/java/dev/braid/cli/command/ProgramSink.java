@@ -2,6 +2,7 @@ package dev.braid.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.braid.client.core.worker.HandlerEndedException;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.SubKey;
@@ -29,6 +30,7 @@ final class ProgramSink implements Sink {
   private final Process program;
   private final Thread reader;
   private volatile boolean closing;
+  private volatile boolean aborted;
 
   ProgramSink(String command, Duration timeout) throws IOException {
     this.timeout = timeout;
@@ -124,6 +126,7 @@ final class ProgramSink implements Sink {
 
   @Override
   public void abort() {
+    aborted = true;
     fail("was stopped");
     kill(); // Another thread may have failed it, and not yet come to that.
   }
@@ -133,7 +136,11 @@ final class ProgramSink implements Sink {
     String text = "the program " + what + ". Unanswered messages will be delivered again";
     if (failure.compareAndSet(null, text)) {
       kill();
-      window.close().forEach(it -> it.completeExceptionally(new IllegalStateException(text)));
+      boolean isAtFault = !aborted; // The oldest alone, which is most likely the one in hand.
+      for (CompletableFuture<Void> answer : window.close()) {
+        answer.completeExceptionally(new HandlerEndedException("the program " + what, isAtFault));
+        isAtFault = false;
+      }
     }
   }
 

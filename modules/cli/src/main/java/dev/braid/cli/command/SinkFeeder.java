@@ -127,7 +127,16 @@ final class SinkFeeder {
     remaining.addAndGet(-size);
     calls.incrementAndGet();
     try {
-      return sink.take(batch).whenComplete((_, failure) -> onCallEnded(failure == null ? 0 : size));
+      CompletableFuture<Void> done = new CompletableFuture<>(); // A stage would wrap the failure.
+      var _ =
+          sink.take(batch)
+              .whenComplete(
+                  (_, failure) -> {
+                    onCallEnded(failure == null ? 0 : size);
+                    var _ =
+                        failure == null ? done.complete(null) : done.completeExceptionally(failure);
+                  });
+      return done;
     } catch (IOException | InterruptedException | RuntimeException e) {
       onCallEnded(size);
       throw e;

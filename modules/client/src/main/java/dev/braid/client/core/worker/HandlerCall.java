@@ -30,6 +30,9 @@ public final class HandlerCall {
   /** Whether its caller will not ask for its messages again. */
   boolean isCopied;
 
+  /** Whether it has one message, which has failed alone before. */
+  boolean isRetry;
+
   HandlerCall() {}
 
   public int size() {

@@ -69,9 +69,6 @@ final class HeldSlice {
   /** The node that leads its lane, as far as this worker knows. */
   int node;
 
-  /** Whether its worker is closing, so that new calls would only put that off. */
-  boolean closing;
-
   volatile long leaseUntil;
   long leasedAt;
 
@@ -81,7 +78,10 @@ final class HeldSlice {
   /** How many of its messages are in calls that have not timed out. */
   int inCalls;
 
-  /** How many of its messages are in calls that are taking far longer than usual. */
+  /**
+   * How many of its messages are in calls that are taking far longer than usual, and that began
+   * before any drain. Each later one could begin another, for ever.
+   */
   int inSlowCalls;
 
   /** How many of its sub-keys begin with a message that has failed alone. */
@@ -147,6 +147,11 @@ final class HeldSlice {
     return offset == assign.offset() && assign.attempts() > 0;
   }
 
+  /** Whether that message has a slice of its own for timing out. Once may be a worker's fault. */
+  boolean keepsTimingOutAt(long offset) {
+    return assign.attempts() > 1 && wasStuckAt(offset) && isIsolated() && isCalledAlone();
+  }
+
   private List<FailedAttempts> failedAttempts() {
     for (Pending it = unfinished.first(); it != null; it = it.later) {
       if (it.attempt > 1) {
@@ -182,6 +187,10 @@ final class HeldSlice {
       state = State.ACTIVE;
       failuresInDrain = 0;
     }
+  }
+
+  boolean wasActiveAt(long nanos) {
+    return state == State.ACTIVE || nanos <= drainingSince;
   }
 
   boolean hasDrainedFor(long nanos, long now) {
@@ -232,14 +241,10 @@ final class HeldSlice {
   /**
    * A slice cannot be returned during a call. So while a slow call holds it here anyway, its other
    * sub-keys go on, and it drains afterwards; unless they fail too, as on a broken worker, or the
-   * worker is closing.
+   * worker is pausing or closing.
    */
   boolean isDrainDeferred(long now) {
-    return state == State.DRAINING
-        && !closing
-        && inSlowCalls > 0
-        && now < leaseUntil
-        && failuresInDrain < 2;
+    return recalled && inSlowCalls > 0 && now < leaseUntil && failuresInDrain < 2;
   }
 
   void onFailed(Pending message) {

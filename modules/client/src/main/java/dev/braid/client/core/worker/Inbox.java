@@ -6,7 +6,6 @@ import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
@@ -15,7 +14,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -31,9 +29,6 @@ import java.util.stream.Collectors;
 public final class Inbox {
   private static final int MAX_CREDIT_BYTES = 1 << 20;
   private static final int MAX_COPIER_CREDIT_BYTES = 8 << 20;
-
-  /** A chain of causes may be a loop. */
-  private static final int MAX_CAUSES = 32;
 
   /** Longer than a connection can hold a frame without breaking. */
   private static final long REMEMBER_NANOS = 20 * 60 * Clock.SECOND;
@@ -140,31 +135,21 @@ public final class Inbox {
 
   /** The handler has thrown. Says whether another call may be able to begin. */
   public boolean fail(HandlerCall call, Throwable error) {
-    return fail(call, describe(error), blamesMessage(error));
-  }
-
-  /** An exception's own methods are the application's code, and may fail too. */
-  private static String describe(Throwable error) {
-    try {
-      return Objects.requireNonNull(error.toString());
-    } catch (Throwable broken) {
-      return error.getClass().getName();
-    }
-  }
-
-  private static boolean blamesMessage(Throwable error) {
-    try {
-      Throwable cause = error;
-      for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++) {
-        if (cause instanceof PoisonMessageException) {
-          return true;
-        }
-        cause = cause.getCause();
-      }
-      return false;
-    } catch (Throwable broken) {
+    if (error instanceof HandlerEndedException ended) {
+      onHandlerEnded(call, ended);
       return false;
     }
+    return fail(call, HandlerErrors.describe(error), HandlerErrors.blamesMessage(error));
+  }
+
+  private synchronized void onHandlerEnded(HandlerCall call, HandlerEndedException ended) {
+    if (ended.isCallAtFault && call.state != HandlerCall.State.TIMED_OUT) {
+      call.messages.forEach(message -> message.rejections = 0);
+      abandon(call, ended.getMessage());
+    }
+    closed = true;
+    stopAll();
+    cancel(call);
   }
 
   private synchronized boolean fail(HandlerCall call, String error, boolean rejected) {
@@ -182,10 +167,15 @@ public final class Inbox {
   }
 
   /** A batch does not say which message hung. The next worker calls them one at a time. */
-  private void onTimeout(HandlerCall call) {
+  private void abandon(HandlerCall call, String error) {
+    long now = clock.nanos();
     if (call.size() == 1) {
-      reportFailure(call.messages.get(0), Failure.TIMEOUT);
+      Pending message = call.messages.get(0);
+      outcomes.onFailedAlone(message, now);
+      reportFailure(message, error);
+      message.attempt++;
     }
+    scheduler.abandon(call, now);
   }
 
   /** The leader hears only of a message that holds up its slice. */
@@ -338,7 +328,6 @@ public final class Inbox {
   /** Takes no more slices. From any thread, so that it holds as soon as a handler asks for it. */
   public synchronized void close() {
     closed = true;
-    slices.values().forEach(slice -> slice.closing = true);
     revokeAll();
   }
 
@@ -377,7 +366,7 @@ public final class Inbox {
     while (oldest.hasNext() && now - oldest.next().at() > REMEMBER_NANOS) {
       oldest.remove();
     }
-    scheduler.tick(now, this::onTimeout);
+    scheduler.tick(now, call -> abandon(call, Failure.TIMEOUT));
     for (HeldSlice slice : List.copyOf(slices.values())) {
       if (now - Math.max(slice.leasedAt, slowReplyAt) > 3 * Limits.LEASE_NANOS) {
         slice.advanceTo(HeldSlice.State.DRAINING, now);

@@ -55,6 +55,9 @@ final class Pending {
   /** The messages of the call that it is in, or null. */
   List<Pending> call;
 
+  /** Whether it is counted in {@link HeldSlice#inSlowCalls}. */
+  boolean defersDrain;
+
   /** The largest call that it may be in, once a call with it has failed; until then 0. */
   int batchLimit;
 

@@ -3,6 +3,7 @@ package dev.braid.client.core.worker;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.port.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,7 +20,8 @@ import java.util.function.Consumer;
  *   <li>A call takes what is waiting in any slice, up to the batch limit, and never waits for more.
  *   <li>Slices share the handler by stride scheduling. A slice's stride is the length of its queue,
  *       so one with a backlog yields to those that are keeping up, and none starves.
- *   <li>{@link Retries} and new messages take turns.
+ *   <li>{@link Retries} and new messages take turns, by time: after a retry has failed, new
+ *       messages go first for as long as it took.
  * </ul>
  */
 final class Scheduler {
@@ -43,6 +45,12 @@ final class Scheduler {
   /** A message that is not the last of its page is smaller than this, objects included. */
   private static final int MAX_DECODING_BYTES = 240 << 10;
 
+  /** For the first pages of the slices that were granted along with one that keeps timing out. */
+  private static final long HEAD_START_NANOS = 250 * Clock.MILLISECOND;
+
+  /** The longest that retries yield for such a slice, since a timeout may be hours. */
+  private static final long MAX_ADVANCE_NANOS = 30 * Clock.SECOND;
+
   private final HandlerLimits limits;
   private final HandlerTimer timer;
   private final Retries retries = new Retries();
@@ -52,6 +60,7 @@ final class Scheduler {
   private final ArrayDeque<HandlerCall> freeCalls = new ArrayDeque<>();
   private long virtualTime;
   private boolean retriesNext;
+  private long retriesYieldUntil = Long.MIN_VALUE;
   private int running;
   private int timedOut;
 
@@ -142,7 +151,7 @@ final class Scheduler {
       freeCalls.push(calls.get(calls.size() - 1));
     }
     HandlerCall call = freeCalls.peek();
-    retriesNext = !retriesNext;
+    retriesNext = !retriesNext && now >= retriesYieldUntil;
     for (int source = 0; source < 2 && call.messages.isEmpty(); source++) {
       if (retriesNext != (source == 0)) {
         fill(call.messages, now);
@@ -158,6 +167,7 @@ final class Scheduler {
     call.state = HandlerCall.State.RUNNING;
     call.beganAt = now;
     call.isCopied = false;
+    call.isRetry = call.size() == 1 && call.messages.get(0).attempt > 1;
     call.timesOutAt = now + Math.min(limits.timeoutNanos(), Long.MAX_VALUE / 2);
     count(call, 1);
     return call;
@@ -201,6 +211,11 @@ final class Scheduler {
     } else if (slice.overlaps.haveCallWith(message)) {
       retries.putOff(message, now);
       return;
+    } else if (slice.keepsTimingOutAt(message.offset())) {
+      // It pays in advance, since this process may not outlive the call.
+      yieldRetriesFor(Math.min(limits.timeoutNanos(), MAX_ADVANCE_NANOS), now);
+      retries.putOff(message, now + HEAD_START_NANOS);
+      return;
     }
     for (; message != null && call.size() < limit; message = message.successor) {
       message.join(call);
@@ -238,10 +253,17 @@ final class Scheduler {
 
   void onFailed(HandlerCall call, long now) {
     if (call.state != HandlerCall.State.TIMED_OUT) {
+      if (call.isRetry) {
+        yieldRetriesFor(now - call.beganAt, now);
+      }
       retries.onFailed(call.messages, now);
       call.messages.forEach(message -> message.slice.onFailed(message));
     }
     end(call, now);
+  }
+
+  private void yieldRetriesFor(long nanos, long now) {
+    retriesYieldUntil = Math.max(retriesYieldUntil, now + nanos);
   }
 
   /** The call was never made. */
@@ -279,7 +301,7 @@ final class Scheduler {
     freeCalls.push(call);
   }
 
-  /** Notes which calls have become slow, and stops the slices of those that have timed out. */
+  /** Notes which calls have become slow, and passes on those that have timed out. */
   void tick(long now, Consumer<HandlerCall> onTimeout) {
     long slowNanos = SLOW_FACTOR * timer.callNanos();
     for (HandlerCall call : calls) {
@@ -288,15 +310,19 @@ final class Scheduler {
         continue;
       }
       if (age >= limits.timeoutNanos()) {
-        moveTo(call, HandlerCall.State.TIMED_OUT);
         onTimeout.accept(call);
-        call.messages.forEach(message -> message.slice.onTimedOut(message, now));
-        if (call.isCopied) {
-          call.messages.clear();
-        }
       } else if (age > slowNanos) {
         moveTo(call, HandlerCall.State.SLOW);
       }
+    }
+  }
+
+  /** Stops its slices, which no longer wait for it. */
+  void abandon(HandlerCall call, long now) {
+    moveTo(call, HandlerCall.State.TIMED_OUT);
+    call.messages.forEach(message -> message.slice.onTimedOut(message, now));
+    if (call.isCopied) {
+      call.messages.clear();
     }
   }
 
@@ -312,9 +338,14 @@ final class Scheduler {
       timedOut += sign;
     } else if (call.state != HandlerCall.State.FREE) {
       for (int i = 0; i < call.size(); i++) {
-        HeldSlice slice = call.messages.get(i).slice;
+        Pending message = call.messages.get(i);
+        HeldSlice slice = message.slice;
+        if (sign > 0) {
+          message.defersDrain =
+              call.state == HandlerCall.State.SLOW && slice.wasActiveAt(call.beganAt);
+        }
         slice.inCalls += sign;
-        slice.inSlowCalls += call.state == HandlerCall.State.SLOW ? sign : 0;
+        slice.inSlowCalls += message.defersDrain ? sign : 0;
       }
     }
   }

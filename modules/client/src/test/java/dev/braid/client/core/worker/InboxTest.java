@@ -77,6 +77,35 @@ class InboxTest {
   }
 
   @Test
+  void norDoesOneThatIsPausing() {
+    deliverOneMessage();
+    inbox.begin();
+    pass(10 * SECOND);
+    deliver(1, Message.of("shop", "another order", new byte[1]));
+
+    inbox.revokeAll();
+
+    assertThat(inbox.begin()).isNull();
+  }
+
+  @Test
+  void aSlowCallThatBeganAfterARecallDoesNotPutItOff() {
+    deliverOneMessage();
+    HandlerCall before = inbox.begin();
+    deliver(1, Message.of("shop", "second order", new byte[1]));
+    deliver(2, Message.of("shop", "third order", new byte[1]));
+    inbox.revoke(NODE, GRANT);
+    pass(SECOND);
+    HandlerCall after = inbox.begin();
+    pass(SECOND);
+    inbox.succeed(before);
+
+    assertThat(inbox.begin()).isNull();
+    inbox.succeed(after);
+    assertThat(reports).hasAtLeastOneElementOfType(Request.Return.class);
+  }
+
+  @Test
   void aRetryHasTheValueAndHeadersThatWereStored() {
     deliverOneMessage();
     inbox.succeed(inbox.begin());
