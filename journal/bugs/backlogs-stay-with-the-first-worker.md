@@ -1,6 +1,6 @@
 # backlogs-stay-with-the-first-worker
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,17 @@
 - **Effect:** in 45 s it handled 4,691 of 12,000, and the other seven handled none.
 - **Runs:** 2 of 2. **Control** (50 sub-keys a lane): all, about 1,500 each.
 - **Cause:** such a slice cannot be cut, and `Rebalancer.java:121,142` moves no slice for its backlog.
-- **Fix:** when a slice that is far behind cannot be cut, and its worker has another such, move it whole to an idle worker.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+A slice that is far behind and cannot be cut moves whole to an idle worker, if its own is full and gives it under 0.6 of its time. The worker's other backlogs may be another leader's, so this goes by the slice's pace.
+
+At first each such slice moved at once. Two leaders then chose the same idle worker in step, again and again: 39 moves for eight slices. So each now moves with a chance of a half.
+
+## Cost
+
+None known. A slice that has a worker to itself stays.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/groups/backlogs-stay-with-the-first-worker.sh).
+`UncutBacklogTest.thoseOfOneSubKeyEachSpreadToIdleWorkers`.

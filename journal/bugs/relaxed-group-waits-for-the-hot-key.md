@@ -1,6 +1,6 @@
 # relaxed-group-waits-for-the-hot-key
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,15 @@
 - **Effect:** a child whose range has **no** message in the parent waited 66 s, for all 60,000 of the hot key's; with one sub-key, 69 s.
 - **Runs:** 3 of 3. **Control** (two workers, many sub-keys): 0.2 s.
 - **Cause:** the parent is cut at its children's bounds (`Balancer.java:333`) only if there is a helper (`:249`) and two pieces have load (`:341`).
-- **Fix:** in such a group, always cut a sealed lane's slices that are behind at those bounds, for the same worker if need be.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+In a group that is not strict, a sealed lane's slice that is behind is cut at its children's bounds, for the same worker if no other can help.
+
+## Cost
+
+One more recall for such a slice.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/groups/relaxed-group-waits-for-the-hot-key.sh).
+`UncutBacklogTest.aRelaxedGroupsChildWaitsOnlyForItsOwnRange`.

@@ -1,6 +1,6 @@
 # sealed-lane-runs-out-of-isolation
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,15 @@
 - **Effect:** with **one** stuck message, 49 of 1,000 other merchants' payments in the children wait for as long as it does.
 - **Runs:** 2 of 2. **Control** (10 such hiccups): 1,000 of 1,000.
 - **Cause:** `LaneDelivery.java:127` counts finished slices too, and a sealed lane never rejoins them (`Balancer.java:114`).
-- **Fix:** leave slices that are done out of `isolatedSlices`.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+A sealed lane joins a finished isolated slice to its finished neighbours, even while another slice is stuck. Until then it counts towards the limit only if the lane has 256 slices, which keeps a cursor bounded.
+
+## Cost
+
+More slices in a sealed lane while it is read.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/groups/sealed-lane-runs-out-of-isolation.sh).
+`SpentIsolationTest.briefFailuresLeaveRoomToIsolateIt`.

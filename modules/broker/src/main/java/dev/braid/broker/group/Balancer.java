@@ -1,5 +1,7 @@
 package dev.braid.broker.group;
 
+import static dev.braid.broker.group.Slices.MAX_SLICES;
+
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Cuts;
@@ -13,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,7 +37,6 @@ final class Balancer {
   private static final long PIECE_NANOS = 100 * Clock.MILLISECOND;
   private static final long CAUGHT_UP_NANOS = 5 * Clock.MILLISECOND;
   private static final long SETTLE_NANOS = 500 * Clock.MILLISECOND;
-  private static final int MAX_SLICES = 256;
   static final double IDLE = 0.5;
 
   /** A slice with more load than this is cut into pieces of {@link #PIECE_LOAD}. */
@@ -69,7 +71,10 @@ final class Balancer {
     } else if (mayRejoin(delivery)) {
       delivery.rejoin(delivery.senders());
     } else if (delivery.senders().size() > 1 && hasSettled(delivery)) {
-      rejoinAroundAnIsolatedSlice(delivery);
+      rejoinAroundAnIsolatedSlice(delivery, sender -> isJoinable(delivery, sender));
+    } else if (delivery.senders().size() > 1 && delivery.lane.isSealed()) {
+      rejoinAroundAnIsolatedSlice(
+          delivery, it -> it.isActive() && delivery.isDone(it) && !(it instanceof HeldSender));
     }
   }
 
@@ -119,11 +124,11 @@ final class Balancer {
    * A slice that was isolated for a failure or a replay counts towards a limit. So once that is
    * over it joins its neighbours, even in a lane that is too busy, or too stuck, to be one slice.
    */
-  private void rejoinAroundAnIsolatedSlice(LaneDelivery delivery) {
+  private void rejoinAroundAnIsolatedSlice(LaneDelivery delivery, Predicate<SliceSender> mayJoin) {
     List<SliceSender> run = new ArrayList<>();
     double load = 0;
     for (SliceSender sender : delivery.senders()) {
-      boolean joinable = isJoinable(delivery, sender);
+      boolean joinable = mayJoin.test(sender);
       if (!joinable || load + loadOf(sender) > HEAVY) {
         if (isWorthJoining(run)) {
           break;
@@ -246,12 +251,75 @@ final class Balancer {
         delivery.senders().stream()
             .filter(sender -> mayCut(delivery, sender) && piecesFor(sender) > 1)
             .toList();
-    if (!heavy.isEmpty() && !helpers(delivery, heavy).isEmpty()) {
+    if (heavy.stream().anyMatch(sender -> !childStartsIn(delivery, sender).isEmpty())
+        || (!heavy.isEmpty() && !helpers(delivery, heavy).isEmpty())) {
       sample(
           delivery,
           heavy,
-          sample -> cut(delivery, heavy.stream().filter(SliceSender::isActive).toList(), sample));
+          sample -> {
+            cut(delivery, heavy.stream().filter(SliceSender::isActive).toList(), sample);
+            heavy.stream()
+                .filter(SliceSender::isActive)
+                .forEach(it -> onUncut(delivery, it, sample));
+          });
     }
+  }
+
+  /** A group that has opted out of strict order frees each child as soon as its range is done. */
+  private static List<Long> childStartsIn(LaneDelivery delivery, SliceSender sender) {
+    return delivery.group.settings().strict()
+        ? List.of()
+        : delivery.lane.seal().stream()
+            .flatMap(seal -> seal.children().stream())
+            .map(child -> child.range().start())
+            .filter(start -> start > sender.range.start() && start < sender.range.end())
+            .toList();
+  }
+
+  /** It has no helper, or cannot be divided among any. */
+  private void onUncut(LaneDelivery delivery, SliceSender sender, long[] sample) {
+    List<Long> children = childStartsIn(delivery, sender);
+    if (!children.isEmpty()) {
+      List<Cuts.Piece> pieces = Cuts.of(sender.range, sample, 1, children);
+      context.mark("group.sliced_for_children");
+      delivery.replace(
+          sender, ofLane(pieces, sender), Collections.nCopies(pieces.size(), sender.worker));
+    } else if (isCrowdedOut(sender) && context.node().host().random().nextBoolean()) {
+      // By chance, or two backlogs of one worker would move together for ever.
+      helpers(delivery, List.of(sender)).stream()
+          .filter(helper -> helper.busy() < PIECE_LOAD)
+          .findFirst()
+          .ifPresent(
+              helper -> {
+                sender.member().promise(0, -1, context.nanos());
+                helper.promise(1, 1, context.nanos());
+                context.mark("group.backlog_moved");
+                delivery.move(sender, helper.id());
+              });
+    }
+  }
+
+  /**
+   * Whether it is far behind, and its worker is full with much else. That may be another leader's,
+   * so only the slice's own pace shows it.
+   */
+  private boolean isCrowdedOut(SliceSender sender) {
+    Member member = sender.member();
+    long age = context.nanos() - sender.createdAt;
+    return member != null
+        && member.slices() > 1
+        && member.load() >= 1
+        && sender.workNanos() > FAR_BEHIND_NANOS
+        && age > SETTLE_NANOS
+        && (sender.handled() - sender.firstOffset) * sender.share.value() * member.costNanos()
+            < HEAVY * age;
+  }
+
+  /** With their shares of the sender's messages turned into shares of the lane's. */
+  private static List<Cuts.Piece> ofLane(List<Cuts.Piece> pieces, SliceSender sender) {
+    return pieces.stream()
+        .map(piece -> new Cuts.Piece(piece.range(), piece.share() * sender.share.value()))
+        .toList();
   }
 
   /** Begins to give half of a slice to another worker, and says whether it did. */
@@ -329,14 +397,7 @@ final class Balancer {
       LaneDelivery delivery, SliceSender sender, long[] sample, List<Member> helpers) {
     int ways = helpers.size() + 1;
     sender.cutAgainAt = context.nanos() + SETTLE_NANOS;
-    // A group that has opted out of strict order frees each child as soon as its range is done.
-    List<Long> children =
-        delivery.group.settings().strict()
-            ? List.of()
-            : delivery.lane.seal().stream()
-                .flatMap(seal -> seal.children().stream())
-                .map(child -> child.range().start())
-                .toList();
+    List<Long> children = childStartsIn(delivery, sender);
     List<Cuts.Piece> sampled = ways < 2 ? List.of() : Cuts.of(sender.range, sample, ways, children);
     if (sampled.stream().filter(piece -> piece.share() > 0).count() < 2) {
       return false;
@@ -352,9 +413,7 @@ final class Balancer {
     context.mark("group.sliced");
     delivery.replace(
         sender,
-        pieces.stream()
-            .map(piece -> new Cuts.Piece(piece.range(), piece.share() * sender.share.value()))
-            .toList(),
+        ofLane(pieces, sender),
         pieces.stream().map(piece -> takers.get(byWeight.indexOf(piece) % takers.size())).toList());
     return true;
   }

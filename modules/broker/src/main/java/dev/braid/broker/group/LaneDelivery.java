@@ -128,7 +128,8 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
 
   @Override
   public long isolatedSlices() {
-    return senders.stream().filter(sender -> sender.range.width() == 1).count();
+    boolean isFull = senders.size() >= MAX_SLICES;
+    return senders.stream().filter(it -> it.range.width() == 1 && (isFull || !isDone(it))).count();
   }
 
   /**

@@ -45,6 +45,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   final GroupLane groupLane;
   protected final SliceOwner delivery;
   final long createdAt;
+  final long firstOffset;
   final Credit credit = new Credit();
 
   final ShareEstimate share;
@@ -114,7 +115,8 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     this.worker = slice.worker();
     this.share = new ShareEstimate(share);
     this.createdAt = context.nanos();
-    this.handled = slice.offset();
+    this.firstOffset = slice.offset();
+    this.handled = firstOffset;
     this.committed = handled;
     this.consumed = handled;
     this.reports = new ReportCheck(groupLane.lane, inherited);

@@ -10,12 +10,18 @@ interface Slices {
   /** Beyond this many slices of one position, a stuck message holds up the slice that it is in. */
   int MAX_ISOLATED = 32;
 
+  /** A lane that has this many slices is cut no further for its load or its backlog. */
+  int MAX_SLICES = 256;
+
   /** In the order of their ranges. */
   List<SliceSender> senders();
 
   SliceSender senderAt(long position);
 
-  /** How many slices have a single position. */
+  /**
+   * How many slices have a single position. Those that are done count only in a lane that has
+   * {@link #MAX_SLICES}, until they have joined their neighbours.
+   */
   long isolatedSlices();
 
   /**
