@@ -16,7 +16,7 @@ An asynchronous handler that closes its worker from another thread waits for its
 
 Three of the four are fixed. `Braid.close` closes workers, then every producer, then ends the threads and fails the admins' calls. From a handler, it leaves the threads running until the workers have stopped.
 
-**Still open:** the stage waits until its call times out, and that message is then delivered again. The worker cannot tell that thread from any other, whose `close` must wait for the stage ([close-abandons-calls](close-abandons-calls.md)). **No fix is possible inside `close`:** a thread that the stage waits for and one that it does not make the same call in the same state, and Java does not show which thread will complete a stage. A `close` that never waited for stages would let a process exit under its calls. A stage can avoid the wait with `new Thread(worker::close).start()`, as the Javadoc now says.
+**Still open:** the stage waits until its call times out, and that message is then delivered again. The worker cannot tell that thread from any other, whose `close` must wait for the stage ([close-abandons-calls](close-abandons-calls.md)). **No fix is possible inside `close`:** a thread that the stage waits for and one that it does not make the same call in the same state, and Java does not show which thread will complete a stage. A `close` that never waited for stages would let a process exit under its calls. A stage avoids the wait with `Worker.beginClose`, which waits on no thread.
 
 ## Cost
 
@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`ClosingClientIT`, of which `anAsynchronousHandlerMayCloseItsWorker` is still marked.
+`ClosingClientIT`, of which `anAsynchronousHandlerMayCloseItsWorker` is still marked. `anAsynchronousHandlerMayBeginToCloseItsWorker` tests the way round.

@@ -359,7 +359,8 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
     }
   }
 
-  void beginClose() {
+  @Override
+  public void beginClose() {
     if (!hasEnded()) {
       core.inbox().close();
       onLoop(core::leave);

@@ -39,11 +39,18 @@ public interface Worker extends AutoCloseable {
    * slices with their progress, and stops. That takes at most twice the {@linkplain
    * WorkerOptions#handlerTimeout handler timeout}, and leaves running only calls that have timed
    * out. From the thread that calls the handler, it does not wait for that. Any other thread that a
-   * call waits for must leave this to a new thread, or it waits for itself until the timeout.
+   * call waits for must use {@link #beginClose}, or it waits for itself until the timeout.
    *
    * <p>If this thread is interrupted, it stops waiting, {@linkplain #abort aborts} the worker, and
    * stays interrupted.
    */
   @Override
   void close();
+
+  /**
+   * As {@link #close}, but returns at once, on any thread. {@link #stopped} tells when it is done.
+   */
+  default void beginClose() {
+    new Thread(this::close).start();
+  }
 }

@@ -139,6 +139,18 @@ class ClosingClientIT {
     assertThat(self.join().stopped()).succeedsWithin(SOON);
   }
 
+  @Test
+  void anAsynchronousHandlerMayBeginToCloseItsWorker() {
+    CompletableFuture<Worker> self = new CompletableFuture<>();
+    self.complete(
+        braid.asyncWorker(
+            "pay",
+            "ledger",
+            WorkerOptions.DEFAULT.withHandlerTimeout(Duration.ofHours(1)),
+            _ -> CompletableFuture.runAsync(() -> self.join().beginClose())));
+    assertThat(self.join().stopped()).succeedsWithin(SOON);
+  }
+
   /**
    * Trigger: a thread that was interrupted, as by {@code shutdownNow}, leaves its try block with a
    * send unanswered. Cause: the producer's {@code close} throws, and {@code Braid.close} skips the
