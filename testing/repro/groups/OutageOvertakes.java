@@ -30,6 +30,7 @@ public class OutageOvertakes {
         };
     Worker worker = kit.braid.worker(topic, "ledger", handler);
     worker.ready().join();
+    Kit.sleep(16_000); // A lone worker dead-letters nothing until it has been alone for 15 s.
     Producer producer = kit.braid.producer(topic);
     Thread sender =
         Thread.ofPlatform()
