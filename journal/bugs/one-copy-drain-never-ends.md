@@ -1,6 +1,6 @@
 # one-copy-drain-never-ends
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,18 @@
 - **Effect:** `node drain 1 --wait 120s` ends with 1, and says "Each needs another machine to go to", with two free. Both learners are in sync, and neither is promoted. Health stays degraded. 2 runs of 2.
 - **Control:** founded with three. The drain ends within seconds.
 - **Cause:** a leader never counts itself as the outgoing voter (`Membership.java:106,122`), and a lone one has nobody to hand over to. `Raft.java:199,201` also assume three voters.
-- **Fix:** let a lone voter promote its learner and hand over; or refuse the drain, and say why.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+The controller refuses the drain at once, and says why. Cancel one that an earlier release began.
+
+Moving the log [was tried](../trials/one-copy-move.patch): the lone voter promotes its learner, hands over, and is removed. Under power cuts, that failed on one seed of 400.
+The old node had deleted its replica, and restarted with a directory that still listed it. It copied a checkpoint in which it was the only voter, and elected itself on an empty log. A lone voter asks for no vote, so no guard could refuse it.
+
+## Cost
+
+Such a cluster still cannot give up a node.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/storage/one-copy-drain-never-ends.py).
+`OneCopyDrainTest`; on real processes, [its script](../../testing/repro/storage/one-copy-drain-never-ends.py).

@@ -16,4 +16,5 @@ say("drain:", (drain.stdout + drain.stderr).strip())
 print(ask("cluster", "health").stdout)
 steps = [line.split("repair step ")[1].split()[0] for n in nodes for line in Path(f"{WORK}/{n}.log").read_text().splitlines(True) if "repair step " in line]
 say("drain ended with", drain.returncode, "after steps", {it: steps.count(it) for it in ("ADD_LEARNER", "PROMOTE", "REMOVE")})
-sys.exit(1 if drain.returncode else 0)
+refused = not CONTROL and "keeps one copy" in drain.stderr and not steps and healthy(30)
+sys.exit(1 if drain.returncode and not refused else 0)

@@ -353,6 +353,14 @@ final class Decisions {
       return Decision.refuse(
           Problem.Code.INVALID,
           "draining node " + drain.node() + " would leave fewer machines than a log has replicas");
+    } else if (drain.draining()
+        && metadata.founding().replicas() == 1
+        && metadata.hasReplicasOn(drain.node())) {
+      return Decision.refuse(
+          Problem.Code.INVALID,
+          "this cluster keeps one copy of each log, and such a log cannot leave node "
+              + drain.node()
+              + ": mirror its topics to a new cluster instead");
     } else if (drain.draining() && node.get().isAvailable() && !fitsWithout(drain.node())) {
       return Decision.refuse(
           Problem.Code.INVALID,
