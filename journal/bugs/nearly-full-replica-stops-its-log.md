@@ -1,6 +1,6 @@
 # nearly-full-replica-stops-its-log
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a scripted test in the simulator, once other fixes had moved its trace
 
@@ -12,12 +12,18 @@ On a5a6928b it showed on 2 seeds of 30.
 
 ## Cause
 
-Not traced.
+A full voter can help a stalled log only once it has the rest of the segment that it has open. So a leader keeps that segment short while the voter is away.
+
+But the node returned with 32 KB free beyond its reserve, and so was sent entries. Those took two of its logs into the next segment, which had the full size. The reserve had room for the rest of only one.
 
 ## Fix
 
-None has been tried.
+A follower begins a closed segment by entries only if all that it lacks of the closed ones fits in an eighth of its room (`Followers`). Otherwise it is refilled, which takes whole segments or none.
+
+## Cost
+
+A follower with little room copies the segment that it had open again.
 
 ## Test
 
-`FewSegmentsFreeTest.soDoThoseOfANodeThatWasNearlyFullBeforeItWentDown`. The result depends on `-Dbraid.seed`, so one pass proves no fix.
+`FewSegmentsFreeTest.soDoThoseOfANodeThatWasNearlyFullBeforeItWentDown`.

@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicSettings;
@@ -49,10 +48,6 @@ class FewSegmentsFreeTest {
   /** With three logs, as by default. The second disk is filled while its node is down. */
   @ParameterizedTest(name = "for {0} s; every leader then changes: {1}")
   @CsvSource({"1, false", "0, false", "0, true"})
-  @KnownBug(
-      value = "nearly-full-replica-stops-its-log",
-      failure = "has yet to adopt the change",
-      cases = "0, false")
   void soDoThoseOfANodeThatWasNearlyFullBeforeItWentDown(int seconds, boolean elections) {
     start(1);
     cluster.admin().createTopic("payments", 6, FIXED);

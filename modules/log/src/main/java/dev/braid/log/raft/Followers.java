@@ -5,6 +5,7 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.Point;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.store.Archive;
+import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.Tail;
 import dev.braid.protocol.model.Ids;
@@ -87,7 +88,9 @@ final class Followers {
         || isWithheldFrom(to)) {
       // Guard: MicroRaft would send the same entries every 100 ms, and jam a slow link for good.
       send.accept(List.of());
-    } else if (first == null || (first.frame() == null && !archive.hasEntriesOf(first.segment()))) {
+    } else if (first == null
+        || (first.frame() == null && !archive.hasEntriesOf(first.segment()))
+        || mayFillInAClosedSegment(follower, first)) {
       sendGap(to, request.getTerm(), archive.latest().point(), flow);
     } else {
       follower.loading = true;
@@ -110,6 +113,22 @@ final class Followers {
             }
           });
     }
+  }
+
+  /**
+   * It would need all the rest of that segment before it could help a stalled log, and nobody has
+   * kept that short. A refill takes only what fits.
+   */
+  private boolean mayFillInAClosedSegment(Follower follower, Entry first) {
+    Checkpoint closed = archive.latest();
+    int nextToBegin = first.segment() + (first.at() == 0 ? 0 : 1);
+    return nextToBegin < closed.nextSegment()
+        && !follower.space.equals(DiskSpace.UNKNOWN)
+        && !follower.space.isFull()
+        && !tail.fitsIn(
+            first.index(),
+            closed.point().index(),
+            follower.space.availableBytes() / CATCH_UP_DIVISOR);
   }
 
   /** Its node's other logs may be catching up too, and each learns only afterwards of the rest. */
