@@ -25,7 +25,7 @@ Only a voter that has heard a leader within 3 s dials, so one folder that a rest
 | Stop the old copies, and still merge if the later nodes happen to dial them | The two would race, and later nodes could give way to a controller that has just stopped |
 | Dial the seeds that are no longer listed | The runbook takes a retired node out of the seeds |
 | Keep the addresses in the metadata | That adds a field to a frozen format |
-| A client refuses a directory that is older than one it has seen | The clients that use their seeds are new ones, which have seen none |
+| A client refuses a directory that is older than one it has seen | The clients that use their seeds are new ones, which have seen none. Running clients have [since been given](bugs/two-clusters-after-a-rollback.md#what-has-been-fixed) a narrower rule |
 | No log reopens for 500 ms | Every restart beside an outage would pay, even if the other replica led |
 
 ## What nothing can notice

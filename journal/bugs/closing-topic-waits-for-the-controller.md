@@ -16,7 +16,16 @@ The delete is a two-phase commit: see [the decision](../commands.md).
 
 ## Fix
 
-None is known. A log that reopened by itself could acknowledge a message that a committed delete then drops. The old bug lost messages, so its fix stays.
+None is safe. Take a log that has answered "nothing is unread", and then hears no more. In one run its answer was lost, and the topic lives. In another the delete has committed, and the operator has been told that nothing was dropped.
+The log sees the same in both. To acknowledge a write is required in the first, and a loss in the second. A further round only moves that moment.
+
+| Option | Why not |
+| --- | --- |
+| The answer is a lease, and the log reopens when it ends | A proposal has no deadline: a later leader of the controller may commit it |
+| A write after the lease brings the topic back | The delete was confirmed, and its groups, its other lanes and its name are gone |
+| Refuse the writes at once | They would be no more saved than now |
+
+The old bug lost messages, so its fix stays. Only a topic that an operator is deleting waits, and only once every log has said that it is wholly read.
 
 ## Test
 

@@ -19,9 +19,12 @@ The controller takes a directory back only from a disk that it has admitted, or 
 
 In both cases the node now [copies its messages](../final-copy.md) into the cluster before it stops.
 
+If the cluster never knew one of its topics, the node has the controller create it, under a new ID and with no groups (`ForgottenTopics`). A topic that has that name, owner and number of starting lanes takes the messages instead. If another has the name, the new one is `NAME.ID`.
+A deleted topic must not come back, so from format 5 the metadata records where each topic was created.
+
 The bug stays open, since only [an export](../../docs/export.md#when-there-are-two-histories) reads these. The node says so.
 
-- A topic that the cluster has forgotten. To create it is to believe that directory.
+- A forgotten topic from before format 5, once the cluster has given out a higher ID. Nothing tells it from a deleted one. Nor is a standby or a half-restored topic created again.
 - A lane that cannot be compared: retention has dropped the place where the histories part, or both have sealed its parent.
 - A log's last entry, if no replaced node knows that it was committed, and their directories are only behind.
 - Anything, if every voter of the controller went back past a restart. That is taken for a restore.
@@ -29,8 +32,8 @@ The bug stays open, since only [an export](../../docs/export.md#when-there-are-t
 
 ## Cost
 
-A restore from snapshots of running nodes that is not declared gets back the messages of a node that it missed.
+A restore from snapshots of running nodes that is not declared gets back the messages of a node that it missed, and their topics. The metadata has one more row for each topic.
 
 ## Test
 
-`UnrepairedRollbackTest`, with a marked case for a forgotten topic.
+`UnrepairedRollbackTest`, with a marked case for a forgotten topic in format 4.

@@ -25,12 +25,15 @@ Old disks that never held the controller are not dialled. So once most voters of
 
 A second cluster that is found [copies its messages](../final-copy.md) to the later one, and then stops.
 
+A client that has seen the later history refuses the earlier one. Each node tells its clients the generations of the controller's oldest and newest voters (`Reply.Voters`). `Link` believes nothing from a node whose newest is older than any oldest that it has heard.
+The directory's version could not serve: the second cluster's rises too, and a client must go on with a cluster that has only lost changes.
+
 ## What is left
 
 Old disks of a log that shared a node with the controller wait 500 ms, and then serve if no dial has come: the later cluster is down, frozen or cut off from them. Those of a whole controller [cannot tell this from a power cut](../retired-controller.md#what-nothing-can-notice).
 The later cluster lacks what they acknowledge until it finds them, and for good if it never does. So empty a retired node's folder.
 
-A client that has seen the later history does not yet refuse the earlier one.
+Only a Java client of this release refuses them, in format 5, and only until it restarts. It cannot if the voters were replaced under their own node IDs, since those keep their generations.
 
 By reading, with no script:
 
@@ -40,8 +43,9 @@ By reading, with no script:
 ## Cost
 
 Once three voters have left, each voter makes five dials a second to each of up to twelve addresses. For half a second after its restart, a node confirms no map, and as a leader takes no command or append.
-While the controller is down, a log waits if two of its voters restart together, or all three in turn. A vouch or `trust-disk` ends that wait. A log that shares a node with the controller has none.
-The wait was first built for those too. Writes then waited over 5 s in 4 seeds of 200 (1135, 1151, 1152 and 1158).
+While the controller is down, a log [waits](restart-without-a-controller.md) if two of its voters restart together. A vouch or `trust-disk` ends that wait. A log that shares a node with the controller has none.
+A running client refuses a node that has missed the whole of the controller's move, until that has caught up.
+The wait was first built for every log. Writes then waited over 5 s in 4 seeds of 200 (1135, 1151, 1152 and 1158).
 
 ## Test
 

@@ -29,13 +29,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log's other history is copied in, and producers send some of its messages again. */
 class CopiedHistoryTest {
-  private final SimCluster cluster = SimCluster.launch(World.scripted(), 3, 1, Tuning.DEFAULT);
-  private final World world = cluster.world();
+  private SimCluster cluster;
+  private World world;
   private Rollback rollback;
   private List<SimNode> added;
 
   @BeforeEach
   void replaceNode3() {
+    replaceNode3In(World.scripted());
+  }
+
+  private void replaceNode3In(World fresh) {
+    world = fresh;
+    cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT);
     cluster.awaitWhole();
     cluster.admin().createTopic("orders", 3, TopicSettings.DEFAULT.withSplitting(false));
     rollback = new Rollback(cluster);
@@ -154,9 +160,11 @@ class CopiedHistoryTest {
     assertThat(cluster.readAll()).containsOnlyOnceElementsOf(rows);
   }
 
-  @Test
-  @KnownBug(value = "copied-history-repeats", failure = "ONCE: .* is also at", sometimes = true)
-  void soIsARedirectedRetryThatCannotReachTheChildUntilTheCopyHasEnded() {
+  /** Whether the pause falls between the redirect and the retry depends on the seed. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {1, 2, 3, 4})
+  void soIsARedirectedRetryThatCannotReachTheChildUntilTheCopyHasEnded(int seed) {
+    replaceNode3In(World.scripted(seed));
     SimProducer producer = cluster.producer("orders");
     producer.resendFor(100 * SECOND);
     long parent = cluster.admin().laneOf("orders", "merchant", "order").id();

@@ -153,6 +153,30 @@ class RetiredControllerTest {
     assertThatOnlyTheOthersServe();
   }
 
+  /** Its seeds still name them, and the later cluster is down. */
+  @Test
+  void aProducerThatHasSeenTheLaterClusterBelievesNoneOfThem() {
+    SimProducer producer = cluster.producer("orders");
+    world.repeatUntil(
+        world.now() + 33 * SECOND, SECOND / 2, world.dice(), () -> producer.send("merchant", ""));
+    List<SimNode> later = retire(founders);
+    world.runFor(40 * SECOND);
+    later.forEach(it -> it.machine().losePower());
+    rollback.goBack();
+
+    producer.resendFor(100 * SECOND);
+    Sent sent = producer.send("merchant", "");
+    world.runFor(20 * SECOND);
+
+    assertThat(founders).allMatch(SimNode::isReady);
+    assertThat(sent.isSaved()).as("acknowledged by the old disks").isFalse();
+    later.forEach(SimNode::start);
+    world.runFor(20 * SECOND);
+    cluster.await("the next is saved", producer.send("merchant", "next")::isSaved);
+    cluster.updateSeeds();
+    assertThat(cluster.readAll()).containsOnlyOnce(sent);
+  }
+
   /** Nobody dials their addresses. */
   @Test
   void norDoRetiredNodesThatNeverHeldTheController() {

@@ -5,7 +5,9 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
+import dev.braid.broker.WrongFolderException;
 import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
@@ -20,14 +22,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Nodes that are not taken back, and must copy their messages, after two of the controller's three
  * disks have gone back.
  */
 class UnrepairedRollbackTest {
-  private final SimCluster cluster = SimCluster.launch(World.scripted(), 3, 1, Tuning.DEFAULT);
-  private final World world = cluster.world();
+  private SimCluster cluster = SimCluster.launch(World.scripted(), 3, 1, Tuning.DEFAULT);
+  private World world = cluster.world();
   private final List<Throwable> panics = new ArrayList<>();
 
   @BeforeEach
@@ -70,21 +74,78 @@ class UnrepairedRollbackTest {
   }
 
   @Test
-  @KnownBug(value = "refused-after-a-rollback", failure = "could not find the following")
   void soAreThoseOfATopicThatOnlyItKnows() {
-    Rollback rollback = new Rollback(cluster);
-    SimNode added = cluster.addNode();
-    added.machine().onPanic(panics::add);
-    drain(3);
-    cluster.admin().createTopic("refunds", 3, TopicSettings.DEFAULT);
-    rollback.send("refunds", rollback.ledLogs());
+    Rollback rollback = createRefundsOnAnAddedNode();
+    SimNode added = cluster.nodes().getLast();
 
     rollback.goBack();
     cluster.await("it stops", () -> !added.isRunning());
     world.runFor(10 * SECOND);
 
-    assertThat(panics.getFirst()).hasMessageContaining("'braid node export' reads them");
     rollback.assertThatAllIsStored();
+    added.start();
+    emptyOnceItSaysSo(added);
+    rollback.assertThatAllIsDelivered("refunds");
+  }
+
+  /**
+   * The cluster has then given out a higher ID, so the lost one could pass for a deleted topic's.
+   */
+  @ParameterizedTest(name = "{0} with {1} lanes: they go to {2}")
+  @CsvSource({"clicks, 3, refunds", "refunds, 3, refunds", "refunds, 2, refunds.2"})
+  void evenIfAnotherTopicHasBeenCreatedSince(String name, int lanes, String successor) {
+    Rollback rollback = createRefundsOnAnAddedNode();
+    SimNode added = cluster.nodes().getLast();
+    added.machine().kill();
+    rollback.goBack();
+    world.runFor(5 * SECOND);
+    cluster.admin().createTopic(name, lanes, TopicSettings.DEFAULT);
+
+    added.start();
+
+    emptyOnceItSaysSo(added);
+    world.runFor(10 * SECOND);
+    int id = cluster.admin().view().topic(successor).orElseThrow().id();
+    assertThat(cluster.admin().view().lanes())
+        .filteredOn(it -> it.topic() == id)
+        .flatMap(it -> cluster.admin().read(it.id()))
+        .map(it -> it.id())
+        .containsExactlyInAnyOrderElementsOf(
+            cluster.history().sends().stream().map(Sent::id).toList());
+  }
+
+  @Test
+  @KnownBug(value = "refused-after-a-rollback", failure = "has all its messages")
+  void evenInFormat4() {
+    world = World.scripted();
+    cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT, Format.FIRST_ROLLING);
+    createATopic();
+    evenIfAnotherTopicHasBeenCreatedSince("clicks", 3, "refunds");
+  }
+
+  @Test
+  void butATopicThatTheClusterHasDeletedStaysDeleted() {
+    Rollback rollback = createRefundsOnAnAddedNode();
+    rollback.send("orders", rollback.ledLogs());
+    SimNode added = cluster.nodes().getLast();
+    added.machine().kill();
+    rollback.goBack();
+    world.runFor(5 * SECOND);
+    cluster.admin().call(new Operation.DeleteTopic("orders"), Result.Done.class);
+
+    added.start();
+    cluster.await("it stops", () -> !added.isRunning());
+
+    assertThat(cluster.admin().view().topics()).map(it -> it.name()).containsExactly("refunds");
+  }
+
+  private Rollback createRefundsOnAnAddedNode() {
+    Rollback rollback = new Rollback(cluster);
+    cluster.addNode().machine().onPanic(panics::add);
+    drain(3);
+    cluster.admin().createTopic("refunds", 3, TopicSettings.DEFAULT);
+    rollback.send("refunds", rollback.ledLogs());
+    return rollback;
   }
 
   private void emptyOnceItSaysSo(SimNode node) {
@@ -124,6 +185,7 @@ class UnrepairedRollbackTest {
 
     world.runFor(10 * SECOND);
     assertThat(cluster.readAll()).contains(sent);
+    assertThat(panics).singleElement().isInstanceOf(WrongFolderException.class);
   }
 
   private void drain(int node) {

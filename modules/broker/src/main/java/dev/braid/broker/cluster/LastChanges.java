@@ -16,6 +16,10 @@ public final class LastChanges {
   /** The controller's first term begins as any restart does. */
   private static final long FOUNDING_RESTART = 2;
 
+  private static final int CREATIONS_FORMAT = 5;
+
+  record Creation(int topic, History.Point point) {}
+
   record Seen(int node, long version) {}
 
   /** A replica that reopened its log on an old copy, and had to give way at this version. */
@@ -29,9 +33,11 @@ public final class LastChanges {
       @Since(3) boolean inDoubt,
       @Since(3) Optional<History.Point> idGiven,
       @Since(3) List<History.Point> recovered,
-      @Since(4) List<Displaced> displaced) {}
+      @Since(4) List<Displaced> displaced,
+      @Since(CREATIONS_FORMAT) List<Creation> creations) {}
 
   private final Map<Integer, Long> seenAt = new TreeMap<>();
+  private final Map<Integer, Creation> creations = new TreeMap<>();
   private long lasting;
   private long restarted;
   private boolean inDoubt;
@@ -64,6 +70,10 @@ public final class LastChanges {
       }
       case Change.NodeChanged it when it.node().up() -> seenAt.put(it.node().id(), version);
       case Change.NodeRemoved it -> seenAt.remove(it.node());
+      case Change.TopicCreated it when before.format().get() >= CREATIONS_FORMAT ->
+          creations.put(
+              it.topic().id(), new Creation(it.topic().id(), before.history().at(version)));
+      case Change.TopicDeleted(int topic) -> creations.remove(topic);
       default -> {}
     }
   }
@@ -106,6 +116,11 @@ public final class LastChanges {
     return idGiven;
   }
 
+  /** Empty for a topic that was created before format 5, or recovered. */
+  public Optional<History.Point> creationOf(int topic) {
+    return Optional.ofNullable(creations.get(topic)).map(Creation::point);
+  }
+
   List<History.Point> recovered() {
     return recovered;
   }
@@ -142,14 +157,23 @@ public final class LastChanges {
   public List<Image> image() {
     var seen = seenAt.entrySet().stream().map(it -> new Seen(it.getKey(), it.getValue())).toList();
     return List.of(
-        new Image(lasting, restarted, seen, inDoubt, Optional.of(idGiven), recovered, displaced));
+        new Image(
+            lasting,
+            restarted,
+            seen,
+            inDoubt,
+            Optional.of(idGiven),
+            recovered,
+            displaced,
+            List.copyOf(creations.values())));
   }
 
   /** Where an earlier release kept less, any change up to these may have been of the worst kind. */
   void restore(List<Image> images, long version, History.Point catalog) {
     Image image =
         images.isEmpty()
-            ? new Image(version, 0, List.of(), false, Optional.empty(), List.of(), List.of())
+            ? new Image(
+                version, 0, List.of(), false, Optional.empty(), List.of(), List.of(), List.of())
             : images.getFirst();
     lasting = image.lasting;
     restarted = image.restarted;
@@ -157,6 +181,8 @@ public final class LastChanges {
     idGiven = image.idGiven.orElse(catalog);
     recovered = image.recovered;
     displaced = image.displaced;
+    creations.clear();
+    image.creations.forEach(it -> creations.put(it.topic, it));
     seenAt.clear();
     image.seen.forEach(it -> seenAt.put(it.node, it.version));
   }

@@ -35,6 +35,13 @@ public final class Tenant {
     this.mayJoin = mayJoin;
   }
 
+  /** With no quota, and no rights to what others have created. */
+  public static Tenant ownerOf(TopicInfo topic) {
+    return topic.owner().isEmpty()
+        ? UNLIMITED
+        : new Tenant(topic.owner(), Quota.NONE, _ -> false, (_, _) -> false);
+  }
+
   /** Empty for those that have no share. */
   public String principal() {
     return principal;

@@ -23,6 +23,7 @@ import dev.braid.protocol.codec.ClusterFormat;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.protocol.wire.Ticket;
@@ -161,6 +162,28 @@ public final class Controller implements StateMachine {
     }
   }
 
+  /**
+   * Only while it leads. Creates topics for a refused node's messages, which asks until the answer
+   * has them.
+   */
+  public PeerMessage.Update createLike(List<TopicInfo> lost) {
+    lost.forEach(this::createLike);
+    return PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
+  }
+
+  private void createLike(TopicInfo lost) {
+    if (metadata.topic(lost.name()).isEmpty()
+        && receipts.issue(metadata.clusterId(), replica.term(), node.host().random())
+            instanceof Result.Issued issued) {
+      leader.perform(
+          new Operation.CreateTopic(lost.name(), lost.startingLanes(), lost.settings()),
+          Optional.of(issued.ticket()),
+          Tenant.ownerOf(lost),
+          _ -> {},
+          _ -> {});
+    }
+  }
+
   public void onUnread(PeerMessage.Unread unread) {
     if (leader != null) {
       leader.deletes.hear(unread);
@@ -185,6 +208,7 @@ public final class Controller implements StateMachine {
     restarts.onApplied(List.of());
     if (state.length > 0) {
       Image image = IMAGE.in(format).decode(state);
+      metadata.format().raiseTo(format);
       metadata.restore(image.directory, image.terms, image.arbitrations, image.lastChanges);
       image.receipts.forEach(receipts::add);
     }

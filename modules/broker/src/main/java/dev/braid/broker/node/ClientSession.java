@@ -104,6 +104,13 @@ final class ClientSession implements Session.Stage, Client {
     return request instanceof Request.Relay it ? Request.CODEC.decode(it.request()) : request;
   }
 
+  void tellOfVoters() {
+    Reply.Voters voters = RetirementCheck.votersIn(node.metadata());
+    if (voters.newest() > 0 && format >= Reply.Voters.FORMAT) {
+      send(voters);
+    }
+  }
+
   Caller callerOf(Request.Call call) {
     return new Caller(connection, session.authorizer, call.id(), format);
   }

@@ -4,17 +4,21 @@ import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Command;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * acknowledged messages, so it first stops serving, and copies those into the cluster. It dials
  * with no introduction, so that nothing else of its history is believed.
  */
-final class FinalCopy implements HistoryCopier.Target, Connection.Listener {
+final class FinalCopy implements CopyTarget, Connection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(FinalCopy.class);
 
   /** By then the replicas have closed their files. */
@@ -37,6 +41,7 @@ final class FinalCopy implements HistoryCopier.Target, Connection.Listener {
   private final ArrayDeque<ReplicaFolders.Name> folders = new ArrayDeque<>();
   Replicas replicas;
   private ClusterMetadata directory;
+  private ForgottenTopics forgotten;
   private RuntimeException refusal;
   private HistoryCopier copier;
 
@@ -61,7 +66,9 @@ final class FinalCopy implements HistoryCopier.Target, Connection.Listener {
     }
     directory = cluster;
     refusal = why;
-    if (cluster.topics().stream().noneMatch(it -> hasTopic(it.id()))) {
+    forgotten = new ForgottenTopics(node.metadata(), cluster);
+    heardAt = node.nanos();
+    if (forgotten.isEmpty() && cluster.topics().stream().noneMatch(it -> hasTopic(it.id()))) {
       throw why;
     }
     LOG.warn("the cluster has another history: this node copies its messages there, and stops");
@@ -82,6 +89,13 @@ final class FinalCopy implements HistoryCopier.Target, Connection.Listener {
   }
 
   private void start() {
+    List<TopicInfo> missing = forgotten.missingFrom(directory);
+    if (!missing.isEmpty() && node.nanos() - heardAt < PATIENCE_NANOS) {
+      var catalog = new Command.Adopt(0, 0, missing, List.of(), List.of());
+      send(new PeerMessage.CopyIn(Ids.CONTROLLER_LOG, 0, catalog));
+      node.loop().schedule(SETTLE_NANOS, this::start);
+      return;
+    }
     replicas.folders().inUse().stream()
         .filter(it -> ReplicaFolders.hasMessages(it.text()))
         .forEach(folders::add);
@@ -119,9 +133,17 @@ final class FinalCopy implements HistoryCopier.Target, Connection.Listener {
 
   @Override
   public boolean hasTopic(int id) {
+    if (forgotten.contains(id)) {
+      return successorOf(id).isPresent();
+    }
     var own = node.metadata().topic(id);
     return own.isPresent()
         && directory.topic(id).filter(it -> it.name().equals(own.get().name())).isPresent();
+  }
+
+  @Override
+  public Optional<Integer> successorOf(int topic) {
+    return forgotten.successorOf(topic, directory);
   }
 
   @Override
@@ -163,7 +185,9 @@ final class FinalCopy implements HistoryCopier.Target, Connection.Listener {
     } catch (MalformedException welcomeOrGoodbye) {
       return;
     }
-    if (message instanceof PeerMessage.CopierAnswer answer && copier.onAnswer(answer)) {
+    if (message instanceof PeerMessage.Update update && copier == null) {
+      directory = update.toDirectory();
+    } else if (message instanceof PeerMessage.CopierAnswer answer && copier.onAnswer(answer)) {
       heardAt = node.nanos();
     }
   }

@@ -1,6 +1,5 @@
 package dev.braid.broker.node;
 
-import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
@@ -65,24 +64,6 @@ final class HistoryCopier {
     LEFT
   }
 
-  /** The cluster that is to get the messages. */
-  interface Target {
-    ClusterMetadata directory();
-
-    boolean hasTopic(int id);
-
-    /**
-     * Whether it has taken back the directory of the folder's history. If not, a topic or a lane
-     * that it lacks need not have been deleted.
-     */
-    boolean isMerged();
-
-    /** If so, last entries of that folder that differ may be ones that never committed. */
-    boolean mayOnlyBeAheadOf(ReplicaFolders.Name folder);
-
-    void send(PeerMessage.ToLeader question);
-  }
-
   /** The log may lack the lane's messages from that offset on; and surely does, if it is proven. */
   private record Rest(Lane lane, long from, boolean proven) {}
 
@@ -94,7 +75,7 @@ final class HistoryCopier {
 
   private final NodeContext node;
   private final ReplicaFolders.Name name;
-  private final Target target;
+  private final CopyTarget target;
   private final Folder folder;
   private final ArrayDeque<Lane> uncompared = new ArrayDeque<>();
   private final ArrayDeque<Rest> rests = new ArrayDeque<>();
@@ -110,7 +91,7 @@ final class HistoryCopier {
 
   private boolean leavesSome;
 
-  HistoryCopier(NodeContext node, ReplicaFolders.Name name, Target target) {
+  HistoryCopier(NodeContext node, ReplicaFolders.Name name, CopyTarget target) {
     this.target = target;
     this.node = node;
     this.name = name;
@@ -153,21 +134,22 @@ final class HistoryCopier {
   /** Unless some lane proves a second history, the log may only have dropped old messages. */
   private void compareNext() {
     Lane lane = uncompared.poll();
-    if (lane != null) {
+    if (lane != null && target.successorOf(lane.info().topic()).isPresent()) {
+      node.loop().execute(() -> onCompared(new Rest(lane, lane.index().start(), true)));
+    } else if (lane != null) {
       search(lane, lane.index().start(), lane.end(), true);
     } else if (rests.isEmpty()) {
       markAsCopied();
     } else if (rests.stream().anyMatch(this::provesFork)) {
-      // From now on the log refuses a send that is in doubt, which no search could find in time.
-      sources = rests.stream().map(it -> it.lane.info()).toList();
-      commit(new Command.Forget(0), _ -> holdReplays(new ArrayDeque<>(holds())));
+      sources = rests.stream().map(it -> target.asListed(it.lane.info())).toList();
+      commit(new Command.Forget(0), _ -> holdRepeats(new ArrayDeque<>(holds())));
       renewHolds();
     } else {
       end(State.LEFT);
     }
   }
 
-  /** Each log in which a named producer could replay a record that is to be copied. */
+  /** Each log in which a producer could repeat a record that is to be copied. */
   private List<Hold> holds() {
     return sources.stream()
         .flatMap(
@@ -178,12 +160,15 @@ final class HistoryCopier {
         .toList();
   }
 
-  private void holdReplays(ArrayDeque<Hold> unheld) {
+  /** Each log then refuses a send that is in doubt, which no search could find in time. */
+  private void holdRepeats(ArrayDeque<Hold> unheld) {
     Hold hold = unheld.poll();
     if (hold == null) {
       node.loop().schedule(RETRIES_NANOS, this::copyNext);
     } else {
-      ask(hold::question, _ -> holdReplays(unheld));
+      ask(
+          id -> new PeerMessage.CopyIn(hold.log, id, new Command.Forget(0)),
+          _ -> ask(hold::question, _ -> holdRepeats(unheld)));
     }
   }
 
@@ -270,7 +255,7 @@ final class HistoryCopier {
           rest.from + 1,
           first -> {
             int checksum = Records.checksum(first.getFirst(), 0);
-            var source = new Command.Source(rest.lane.info(), rest.from, checksum);
+            var source = new Command.Source(target.asListed(rest.lane.info()), rest.from, checksum);
             commit(new Command.Copy(source, rest.from, List.of()), next -> resume(source, next));
           });
     }
@@ -369,7 +354,8 @@ final class HistoryCopier {
     if (page.rows().length == 0) {
       node.loop().execute(next);
     } else {
-      commit(new Command.CopyWatermarks(topic, page.rows()), _ -> next.run());
+      int listed = target.successorOf(topic).orElse(topic);
+      commit(new Command.CopyWatermarks(listed, page.rows()), _ -> next.run());
     }
   }
 

@@ -60,7 +60,7 @@ public final class ReplicaFolders {
     }
   }
 
-  private record OwnCluster(NodeContext node) implements HistoryCopier.Target {
+  private record OwnCluster(NodeContext node) implements CopyTarget {
     @Override
     public ClusterMetadata directory() {
       return node.metadata();

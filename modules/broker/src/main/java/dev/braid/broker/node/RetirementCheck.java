@@ -1,10 +1,15 @@
 package dev.braid.broker.node;
 
 import dev.braid.broker.WrongFolderException;
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fork;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.wire.Reply;
+import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +36,17 @@ final class RetirementCheck {
   RetirementCheck(NodeContext node, FinalCopy finalCopy) {
     this.finalCopy = finalCopy;
     this.node = node;
+  }
+
+  /** Lets a client make this check too, for old disks that the controller cannot reach. */
+  static Reply.Voters votersIn(ClusterMetadata metadata) {
+    LongSummaryStatistics all =
+        metadata.log(Ids.CONTROLLER_LOG).stream()
+            .flatMap(it -> it.voters().stream())
+            .mapToLong(ReplicaId::generation)
+            .summaryStatistics();
+    long newest = Math.max(0, all.getMax());
+    return new Reply.Voters(metadata.clusterId(), Math.min(all.getMin(), newest), newest);
   }
 
   void onRestarted() {

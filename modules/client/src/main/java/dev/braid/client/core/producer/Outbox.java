@@ -317,6 +317,21 @@ final class Outbox {
     return sends;
   }
 
+  /**
+   * Those with an attempt that was given up unanswered. A log that has gone back may have saved it
+   * in its other history.
+   */
+  Set<Send> unansweredBefore() {
+    Set<Send> found = new HashSet<>();
+    int index = 0;
+    for (Send send = first; send != null && send.doubts > 0; send = send.behind) {
+      if (index++ >= flying || send.retriedInDoubt) {
+        found.add(send);
+      }
+    }
+    return found;
+  }
+
   /** The lane has ended without any of its sends. Returns those that are owed an answer. */
   List<Send> drainUnwritten() {
     List<Send> owed = drain();

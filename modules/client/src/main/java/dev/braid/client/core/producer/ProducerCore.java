@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -390,10 +391,13 @@ public final class ProducerCore implements Link.Listener {
     if (transmitter.pacer.of(outbox) != null) {
       outbox.window.restart(); // Its backlog must not reach another log all at once.
     }
+    Set<Send> unanswered = outbox.unansweredBefore();
     List<Send> sends = outbox.drainUnwritten();
     int lanes = (int) sends.stream().mapToLong(it -> map.laneOf(it.position)).distinct().count();
     for (Send send : sends) {
       Outbox successor = enqueue(send);
+      // It keeps its stamp, so that a log which is given that history refuses it.
+      send.doubts = unanswered.contains(send) ? 1 : 0;
       successor.window.inherit(outbox.window, lanes);
       transmitter.pump(successor);
     }

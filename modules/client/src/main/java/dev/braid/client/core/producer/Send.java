@@ -44,6 +44,9 @@ public abstract class Send extends IntrusiveList.Element {
   /** Attempts at the present lane that may have been written. */
   int doubts;
 
+  /** Whether an earlier attempt was still in doubt as its last one left. */
+  boolean retriedInDoubt;
+
   /** Its lane is not to count it as heat, since it is sent again or has been held up. */
   boolean resent;
 

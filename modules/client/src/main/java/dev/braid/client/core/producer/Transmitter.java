@@ -208,6 +208,7 @@ final class Transmitter {
       if (!frame.hasRoomFor(send.record.length)) {
         sendFrame(outbox.link, outbox.node);
       }
+      send.retriedInDoubt = send.doubts > 0;
       if (send.doubts++ == 0) {
         send.stampMillis = stampMillis;
       }
