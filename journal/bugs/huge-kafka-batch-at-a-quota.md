@@ -1,6 +1,6 @@
 # huge-kafka-batch-at-a-quota
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review
 
@@ -19,8 +19,14 @@ By reading, two more kinds of batch start again at each retry:
 
 ## Fix
 
-None. Keep `batch.size` under the quota's worth of one `request.timeout.ms`.
+A connection that expects a retry reads on, and keeps the room for that request. A new idempotent batch that has no room is sent back, with those behind it. librdkafka is told of a rejection only once the topic's batches ahead of it are answered.
+
+The limit of a minute stays, and the manual states it. Without idempotence no batch is sent back, since the next could overtake it. So such a client's retry is read only if it has no other batch in flight.
+
+## Cost
+
+While it has batches in flight, a connection is charged for its largest request, of up to 2 MiB. A batch that is sent back uses one of its `retries`.
 
 ## Test
 
-`KafkaQuotaIT.soIsOneOfMegabytes`, with `-Dbraid.slow=true`.
+`KafkaQuotaIT.soIsOneOfMegabytes` and `soIsOneOfMegabytesWithOthersBehindIt`.

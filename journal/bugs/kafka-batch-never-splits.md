@@ -1,6 +1,6 @@
 # kafka-batch-never-splits
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -13,12 +13,16 @@
 - **Effect:** one record of 1.5 KB has 129 headers. All 109 sound records in its batch and the next 10 s, of other merchants, fail after 120 s. Meanwhile the client sends that batch 14,000 to 19,000 times.
 - **Controls:** with 128 headers, or with client 4.4.0, all 109 are saved within 0.3 s.
 
-The cause and the proposed fix come from reading a5a6928b.
-
 ## Fix
 
-None has been tried yet.
+No answer makes such a client send the sound records without the other. So a record with too many headers is now stored, with the last of them packed into one.
+
+The limits on size remain, and a batch meets them whole only if `batch.size` is above them. When a batch comes back unsplit, it gets `RECORD_LIST_TOO_LARGE`, which no client retries. It fails at once, and those behind it go on.
+
+## Cost
+
+A worker must unpack `kafka.more-headers` to see those headers.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/specs/kafka-batch-never-splits).
+`SequencesIT.headersThatAMessageHasNoRoomForArePackedIntoOne` and `aBatchThatComesBackUnsplitIsRejectedForGood`; and [its script](../../testing/repro/specs/kafka-batch-never-splits).

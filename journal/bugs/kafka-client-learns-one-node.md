@@ -1,6 +1,6 @@
 # kafka-client-learns-one-node
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,15 @@
 - **Effect:** 2 and 6 producers of 12 failed every send for the two minutes watched, while the other nodes took writes. 2 of 2.
 - **Control:** a topic has been looked up at each node.
 - **Cause:** a node learns its fallbacks only from a topic's lookup (`Brokers.java:30`, `TopicLookup.java:103`). So it names only itself, and a client before 4.0 forgets its bootstrap servers.
-- **Fix:** take the fallbacks from the node's own metadata, and from other zones.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+Each answer takes its fallbacks from the node's own metadata: first those that are up, and in other zones.
+
+## Cost
+
+An answer waits for one turn of the node's loop.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/gateways/kafka-client-learns-one-node).
+`BrokersIT.aClientWithNoTopicLearnsOfTheOtherNodes`, and [its script](../../testing/repro/gateways/kafka-client-learns-one-node).

@@ -1,6 +1,6 @@
 # kafka-port-names-another-host
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,15 @@
 - **Effect:** the node starts, and sends clients to an address where nothing listens. No record is stored. 2 of 2.
 - **Control:** the same host.
 - **Cause:** `Brokers.java:57` takes the advertised host, with the Kafka port's number.
-- **Fix:** advertise that host, or refuse the setting.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+The port names its own host when the advertised one is another address of the same machine. Any other advertised host may be forwarded to the port, and is kept.
+
+## What is left
+
+A node does not know such hosts of the others, so its fallbacks are then wrong. A client must find the others in `bootstrap.servers`, which Java does by default only from 4.0.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/gateways/kafka-port-names-another-host).
+`BrokersIT.aPortOnAnotherHostNamesThatHost`, and [its script](../../testing/repro/gateways/kafka-port-names-another-host).

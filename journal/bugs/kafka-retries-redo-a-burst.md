@@ -1,6 +1,6 @@
 # kafka-retries-redo-a-burst
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,15 @@
 - **Effect:** after 120 s, 44 and 33 of the 240 batches were still unanswered. 2 of 2. 90 producers took 51 s.
 - **Control:** default timeouts. 240 producers took 19 s, and 90 took 11 s.
 - **Cause:** a hang-up stops the write, and the retry sends the whole batch through the logs again. Early answers are given only for a quota (`TopicWriter.java:275`). The client's backoff between connections probably adds to it.
-- **Fix:** answer early whenever the batch is making progress.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+A batch is answered early if its topic's writer has stored any record since the request came. Its retry [is read](huge-kafka-batch-at-a-quota.md) even when the gateway's memory is full.
+
+## Cost
+
+A client may stay half a `request.timeout.ms` longer with a node that fails in mid-batch. One with no `retries` sees a slow batch fail at half its timeout.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/gateways/kafka-retries-redo-a-burst).
+`SequencesIT.aBatchThatIsBeingStoredIsAnsweredBeforeItsClientHangsUp`, and [its script](../../testing/repro/gateways/kafka-retries-redo-a-burst).

@@ -1,6 +1,6 @@
 # kafka-stops-after-a-rejection
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: `ClientTrustIT`
 
@@ -12,13 +12,17 @@ It reports a "rewound sequence number".
 
 ## Cause
 
-The fix of [rejection-renumbers-another-topic](rejection-renumbers-another-topic.md) answers "retry" for those 2 s, and only then rejects. By reading, librdkafka cannot take that change of answer.
+The fix of [rejection-renumbers-another-topic](rejection-renumbers-another-topic.md) answers "retry" for those 2 s, and only then rejects.
 
 ## Fix
 
-There is no wait once the connection has taken a topic's first batch. That leaves a producer whose very first record is rejected, and one that has just reconnected.
-The old bug stored payments twice, so its fix stays. Holding the rejection back, in place of "retry", has not been tried.
+librdkafka counts a batch that has timed out as possibly stored, and moves its next expected sequence past it. "Out of order" for the batches behind a rejected one is then fatal.
+It needs no such answer, since the rejection alone makes it renumber them. So it is told to retry those. A new epoch is [checked](kafka-delivery-timeout-repeats.md) as before.
+
+## Cost
+
+One of those batches' `retries`.
 
 ## Test
 
-`ClientTrustIT.aBatchIsRejectedWithFourBehindIt`, with no sound record first.
+`SequencesIT.librdkafkaIsToldToRetryTheBatchesBehindARejection`, and `ClientTrustIT.aBatchIsRejectedWithFourBehindIt`.

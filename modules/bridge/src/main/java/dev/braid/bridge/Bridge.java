@@ -42,6 +42,7 @@ public final class Bridge implements AutoCloseable {
   private final Destination destination;
   private final KafkaProducer<byte[], byte[]> producer;
   private final Worker worker;
+  private final KafkaSilence silence = new KafkaSilence();
   private final org.apache.kafka.clients.admin.Admin kafka;
   private final CompletableFuture<Void> replaced = new CompletableFuture<>();
 
@@ -56,7 +57,8 @@ public final class Bridge implements AutoCloseable {
             .withHandlerTimeout(options.kafka().longestSend().plus(TIMEOUT_MARGIN));
     this.worker = braid.asyncWorker(options.topic(), destination.group(), working, this::copy);
     this.kafka = AdminClient.create(options.kafka().values());
-    topic.watch(kafka, replaced);
+    topic.watch(kafka, replaced, silence::onAnswer);
+    silence.watch(worker);
   }
 
   /** Throws {@link IllegalStateException} if Kafka's topic is out of reach, or unfit. */
@@ -74,17 +76,12 @@ public final class Bridge implements AutoCloseable {
   }
 
   private CompletableFuture<Void> copy(Delivery delivery) {
-    CompletableFuture<Void> copied = new CompletableFuture<>();
-    var _ =
-        producer.send(
-            destination.recordOf(delivery),
-            (_, failure) -> {
-              if (failure == null) {
-                copied.complete(null);
-              } else {
-                copied.completeExceptionally(failure);
-              }
-            });
+    CompletableFuture<Void> copied = silence.newCall();
+    try {
+      var _ = producer.send(destination.recordOf(delivery), (_, it) -> silence.onSent(copied, it));
+    } catch (RuntimeException e) {
+      silence.onSent(copied, e);
+    }
     return copied;
   }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongConsumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -81,21 +82,29 @@ record KafkaTopic(String name, String id, int partitions, boolean hasBeenWritten
         ends.stream().anyMatch(it -> it.offset() > 0));
   }
 
-  /** Asks Kafka each second until the future is done, and fails that if the name has a new ID. */
-  void watch(Admin admin, CompletableFuture<Void> stopped) {
+  /**
+   * Asks Kafka each second until the future is done, and fails that if the name has a new ID.
+   *
+   * @param onAnswer is given the nanoseconds that each answer took
+   */
+  void watch(Admin admin, CompletableFuture<Void> stopped, LongConsumer onAnswer) {
+    long askedAt = System.nanoTime();
     var _ =
         admin
             .describeTopics(List.of(name))
             .allTopicNames()
             .whenComplete(
                 (found, _) -> {
+                  if (found != null) {
+                    onAnswer.accept(System.nanoTime() - askedAt);
+                  }
                   if (found != null && !found.get(name).topicId().toString().equals(id)) {
                     stopped.completeExceptionally(
                         new IllegalStateException(
                             "Kafka's topic " + name + " has been made again"));
                   } else if (!stopped.isDone()) {
                     CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
-                        .execute(() -> watch(admin, stopped));
+                        .execute(() -> watch(admin, stopped, onAnswer));
                   }
                 });
   }

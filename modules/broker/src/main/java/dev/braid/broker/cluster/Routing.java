@@ -1,12 +1,14 @@
 package dev.braid.broker.cluster;
 
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeRanking;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Result;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -31,6 +33,17 @@ public final class Routing {
 
   public List<Routes.ToNode> toAllNodes() {
     return metadata.nodes().stream().map(Routing::toNode).toList();
+  }
+
+  /** First those that are likeliest to outlive this one; then by ID, from its own on. */
+  public List<Routes.ToNode> toAllNodesAfter(NodeInfo self) {
+    return metadata.nodes().stream()
+        .sorted(
+            Comparator.comparing((NodeStatus it) -> !it.isAvailable())
+                .thenComparing(it -> it.info().zone().equals(self.zone()))
+                .thenComparingLong(it -> Integer.toUnsignedLong(it.id() - self.id())))
+        .map(Routing::toNode)
+        .toList();
   }
 
   private static Routes.ToNode toNode(NodeStatus node) {

@@ -87,8 +87,8 @@ final class BatchDecoder {
     ByteUtils.readVarint(in); // Offset.
     MessageBuilder message = new MessageBuilder(readBytes(in), readBytes(in));
     int headers = ByteUtils.readVarint(in);
-    if (headers < 0 || headers > Limits.HEADERS) {
-      throw MessageBuilder.tooLarge();
+    if (headers < 0) {
+      throw Rejection.invalid("a record declares " + headers + " headers");
     }
     spend((long) headers * HEADER_OVERHEAD_BYTES);
     for (int i = 0; i < headers; i++) {

@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 /**
  * One connection's batches that were answered with a timeout, and are still being stored.
  *
- * <p>A batch may wait longer for a quota than its client waits for an answer. That client would
- * hang up, and spend the quota on the same records again. So it is told in time to retry, and its
- * retry joins the write that is under way. See journal/bugs/kafka-batch-over-quota.md.
+ * <p>A batch may take longer than its client waits for an answer, as at a quota. That client would
+ * hang up, and send the same records through the logs again. So it is told in time to retry, and
+ * its retry joins the write that is under way. See journal/bugs/kafka-batch-over-quota.md.
  *
  * <p>A rejection makes a client renumber the batches that it has yet to retry, which would store
  * these twice. So a client is never given one while it may owe such a retry.

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -52,9 +53,10 @@ final class KafkaSession {
   private final Map<String, TopicWriter> writers = new HashMap<>();
 
   private final EarlyAnswers earlyAnswers = new EarlyAnswers();
+  private final Splits splits = new Splits();
 
   /** What is left of the present Produce request. Each batch waits for room to be decoded. */
-  private final Queue<Runnable> batches = new ArrayDeque<>();
+  private final Queue<BooleanSupplier> batches = new ArrayDeque<>();
 
   /** Once a batch's header is unreadable, no later batch can be known to be the next. */
   private Rejection unreadable;
@@ -89,8 +91,18 @@ final class KafkaSession {
     return !batches.isEmpty();
   }
 
-  void takeBatch() {
-    batches.remove().run();
+  /** False if the batch must wait for room. */
+  boolean takeBatch() {
+    boolean isTaken = batches.element().getAsBoolean();
+    if (isTaken) {
+      batches.poll(); // The connection may have closed.
+    }
+    return isTaken;
+  }
+
+  /** If so, the connection must read on, though it has no room for a new batch. */
+  boolean expectsRetry() {
+    return !earlyAnswers.isEmpty();
   }
 
   boolean sendsWithoutAcks() {
@@ -115,7 +127,12 @@ final class KafkaSession {
       case SaslAuthenticateRequestData it -> answer.accept(authenticate(it));
       case ApiMessage _ when !connection.hasAuthenticated() && !connection.authenticate("") ->
           connection.refuse(NOT_AUTHENTICATED);
-      case MetadataRequestData it -> topics.describe(it, !writers.isEmpty(), answer);
+      case MetadataRequestData it ->
+          topics.describe(
+              it,
+              !writers.isEmpty(),
+              isLibrdkafka() && TrustedClients.ALL.contains(software),
+              answer);
       case InitProducerIdRequestData it -> answer.accept(newProducerId(it));
       case ProduceRequestData it -> produce(it, request.isWhole(), response, answer);
       case FindCoordinatorRequestData it -> answer.accept(Refusals.of(it, header.apiVersion()));
@@ -180,13 +197,17 @@ final class KafkaSession {
         TopicWriter.Listener result = results.expect(topic.name(), partition.index());
         batches.add(
             () -> {
+              if (!writers.containsKey(topic.name()) && !connection.hasRoomForABatch()) {
+                return false;
+              }
               BatchDecoder decoder = new BatchDecoder(thread.decompressor);
               try {
                 TopicWriter writer = writerOf(request, topic.name(), partition.index());
-                write(writer, batchOf(partition, isWhole), decoder, timeoutNanos, result);
+                return write(writer, batchOf(partition, isWhole), decoder, timeoutNanos, result);
               } catch (Rejection rejection) {
                 connection.penalise(decoder.costBytes());
                 result.onRejected(rejection);
+                return true;
               }
             });
       }
@@ -194,12 +215,8 @@ final class KafkaSession {
     results.endOfRequest();
   }
 
-  /**
-   * After a rejection librdkafka renumbers its batches of every topic, and must be stopped if some
-   * are in doubt. So on a new connection it is first given time to retry those. A producer that is
-   * only beginning is not, since the retries can themselves end it.
-   */
-  private void write(
+  /** False if the batch must wait for room. */
+  private boolean write(
       TopicWriter writer,
       KafkaBatch batch,
       BatchDecoder decoder,
@@ -209,13 +226,30 @@ final class KafkaSession {
     long now = thread.host.loop().nanos();
     retriesEndAt = Math.min(retriesEndAt, now + RETRIES_NANOS);
     try {
-      writer.write(batch, decoder, timeoutNanos, result);
+      boolean isTaken = writer.write(batch, decoder, timeoutNanos, result);
       retriesEndAt = batch.sequence() == 0 ? now : retriesEndAt;
+      return isTaken;
     } catch (Rejection rejection) {
-      boolean waits =
-          now < retriesEndAt && isLibrdkafka() && batch.producer() != null && !writer.hasFailed();
-      throw waits ? new Rejection(SequenceCheck.RETRY_IN_ORDER, rejection.getMessage()) : rejection;
+      if (!isLibrdkafka()) {
+        throw splits.check(batch, rejection);
+      } else if (batch.producer() != null && mustRetry(writer, rejection, now)) {
+        throw new Rejection(SequenceCheck.RETRY_IN_ORDER, rejection.getMessage());
+      }
+      throw rejection;
     }
+  }
+
+  /**
+   * After a rejection librdkafka renumbers its batches of every topic, and must be stopped if some
+   * are in doubt. So those ahead are answered first, and a new connection gives it time to retry
+   * its other topics. Those behind it renumbers unasked, and once they have been retried it would
+   * take "out of order" for a fatal error.
+   */
+  private boolean mustRetry(TopicWriter writer, Rejection rejection, long now) {
+    return !writer.hasFailed()
+        && (now < retriesEndAt
+            || writer.isWriting()
+            || rejection.error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
   private void onRejected(Rejection rejection) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Message;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -16,6 +18,7 @@ final class MessageBuilder {
   static final String SUB_KEY_HEADER = "braid-sub-key";
   static final String ORIGINAL_KEY_HEADER = "kafka.key";
   static final String NULL_VALUE_HEADER = "kafka.null-value";
+  static final String MORE_HEADERS_HEADER = "kafka.more-headers";
 
   private static final byte[] EMPTY = new byte[0];
   private static final char NOT_UTF_8 = 0xFFFD;
@@ -26,16 +29,15 @@ final class MessageBuilder {
   private byte[] subKey;
 
   private Map<String, byte[]> headers = Map.of();
+  private String lastName;
   private long bytes;
+
+  /** The headers that a message has no room for. Null while it has room. */
+  private ByteArrayOutputStream more;
 
   MessageBuilder(byte[] key, byte[] value) {
     this.key = key;
     this.value = value;
-  }
-
-  static Rejection tooLarge() {
-    return Rejection.tooLarge(
-        "a record may have " + Limits.MESSAGE_BYTES + " bytes and " + Limits.HEADERS + " headers");
   }
 
   /** The content may be null. Of two sub-keys the last counts, as for Kafka's lastHeader. */
@@ -57,22 +59,47 @@ final class MessageBuilder {
     if (value == null) {
       keep(NULL_VALUE_HEADER, EMPTY);
     }
+    if (more != null) {
+      put(MORE_HEADERS_HEADER, more.toByteArray());
+    }
     Message message = new Message(keyText, subKeyText, headers, value == null ? EMPTY : value);
     bytes += Utils.utf8Length(keyText) + Utils.utf8Length(subKeyText) + message.value().length;
-    if (bytes > Limits.MESSAGE_BYTES || headers.size() > Limits.HEADERS) {
-      throw tooLarge();
+    if (bytes > Limits.MESSAGE_BYTES) {
+      throw Rejection.tooLarge("a record may have " + Limits.MESSAGE_BYTES + " bytes");
     }
     return message;
   }
 
-  /** Kafka lets a name repeat. A repeat that is the fourth header becomes {@code name#4}. */
+  /** A rejection would fail the record's whole batch, in a client that cannot split it. */
   private void keep(String name, byte[] content) {
+    if (headers.size() == Limits.HEADERS) {
+      byte[] last = headers.remove(lastName);
+      bytes -= Utils.utf8Length(lastName) + last.length;
+      more = new ByteArrayOutputStream();
+      keep(lastName, last);
+    }
+    if (more == null) {
+      put(name, content);
+    } else if (more.size() <= Limits.MESSAGE_BYTES) { // Beyond that it will be rejected.
+      pack(name.getBytes(UTF_8));
+      pack(content);
+    }
+  }
+
+  private void pack(byte[] part) {
+    more.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(part.length).array());
+    more.writeBytes(part);
+  }
+
+  /** Kafka lets a name repeat. A repeat that is the fourth header becomes {@code name#4}. */
+  private void put(String name, byte[] content) {
     headers = headers.isEmpty() ? new LinkedHashMap<>() : headers;
     String free = name;
     for (int n = headers.size() + 1; headers.containsKey(free); n++) {
       free = name + "#" + n;
     }
     headers.put(free, content);
+    lastName = free;
     bytes += Utils.utf8Length(free) + content.length;
   }
 

@@ -91,6 +91,10 @@ final class RequestReader {
     length.clear();
   }
 
+  boolean isAdmitted() {
+    return frame != null;
+  }
+
   boolean isInRequest() {
     return length.position() > 0;
   }

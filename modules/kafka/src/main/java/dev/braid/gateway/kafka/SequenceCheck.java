@@ -109,6 +109,15 @@ final class SequenceCheck {
     throw new Rejection(RETRY_IN_ORDER, "this connection is new: retry from the oldest batch");
   }
 
+  /** The next batch has no room. Those behind it are sent back too, until the client returns. */
+  Rejection sendBack(KafkaBatch batch) {
+    askedOf = batch.producer();
+    askedFor = batch.sequence();
+    lastSentBack = askedFor;
+    hasRejected = false;
+    return new Rejection(RETRY_IN_ORDER, "earlier batches are still being stored: retry");
+  }
+
   void onRejected(Rejection rejection) {
     hasRejected |= rejection.error != RETRY_IN_ORDER;
   }

@@ -16,6 +16,8 @@ import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.server.local.Ports;
+import dev.braid.view.GroupLag;
+import dev.braid.view.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -179,6 +181,29 @@ class BridgeIT {
     kafka.process.signal("CONT");
     finishLoad();
     assertFirstCopiesAreWhatIsStored();
+  }
+
+  /** Its sends would outlast the test. */
+  @Test
+  void aBridgeThatKafkaDoesNotAnswerGivesUpItsSlices() throws Exception {
+    createInKafka(Map.of());
+    startBridge(config("request.timeout.ms=300000"));
+    sendToEachOrder();
+    awaitCopyOfAllSoFar();
+    await("a slice", this::aBridgeHasASlice);
+    kafka.process.signal("STOP");
+    sendToEachOrder();
+    await("the slices' return", () -> !aBridgeHasASlice());
+    kafka.process.signal("CONT");
+    sendToEachOrder();
+    assertFirstCopiesAreWhatIsStored();
+  }
+
+  private boolean aBridgeHasASlice() {
+    Snapshot now = Snapshot.take(cluster.admin);
+    return now.groupsOf(now.topic(topic))
+        .flatMap(group -> GroupLag.of(now, now.topic(topic), group).workers().stream())
+        .anyMatch(worker -> worker.slices() > 0);
   }
 
   @Test

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.LaneInfo;
@@ -145,11 +144,6 @@ class ClientTrustIT {
   /** The gateway is held while the rejected batch and the next four are sent. */
   @ParameterizedTest(name = "after {0} sound records")
   @ValueSource(ints = {20, 0})
-  @KnownBug(
-      value = "kafka-stops-after-a-rejection",
-      failure = "still waiting for records|Broken pipe|Stream closed",
-      cases = "0",
-      sometimes = true)
   void aBatchIsRejectedWithFourBehindIt(int sound) throws Exception {
     Map<String, ?> oneRecordEach =
         Map.of("batch.size", 1, "max.request.size", 4 << 20, "compression.type", "gzip");

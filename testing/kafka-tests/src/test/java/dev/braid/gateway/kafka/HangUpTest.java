@@ -26,7 +26,7 @@ class HangUpTest {
       new PortThread(
           node.gateway,
           new GatewayThread(new Host(loop, (_, _) -> new Unanswered(), new Random(1)), null),
-          new Brokers(node.gateway.node(), 10_400),
+          new Brokers(node.gateway.node(), node.gateway.node().address()),
           node.gateway.metrics(KafkaPort.SETTING).register("producer"),
           new HashMap<>());
 

@@ -1,9 +1,11 @@
 package dev.braid.gateway.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.Limits;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,10 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -113,10 +119,6 @@ class KafkaQuotaIT {
     return answers.getLast();
   }
 
-  @KnownBug(
-      value = "huge-kafka-batch-at-a-quota",
-      failure = "expected: 200 but was: 1?[0-9]?[0-9]$",
-      cases = "34000")
   @ParameterizedTest
   @CsvSource({"24000", "34000"})
   void soIsOneOfMegabytes(int recordBytes) {
@@ -129,6 +131,30 @@ class KafkaQuotaIT {
       var _ = sendAsOne(producer, topic, Collections.nCopies(200, "x".repeat(recordBytes)));
     }
     assertThat(CLUSTER.stored(topic).size()).isEqualTo(200);
+  }
+
+  /** Its connection has no room for the others, which must not keep it from reading the retry. */
+  @Test
+  void soIsOneOfMegabytesWithOthersBehindIt() throws IOException {
+    String token = limit("followed", 2_000);
+    String topic = CLUSTER.newTopic(1);
+    var huge = new SimpleRecord[200];
+    Arrays.fill(huge, new SimpleRecord(0, "merchant".getBytes(UTF_8), new byte[34_000]));
+    var gzip = Compression.gzip().build();
+    MemoryRecords[] batches = {
+      MemoryRecords.withIdempotentRecords(gzip, 1, (short) 0, 0, huge),
+      RawClient.batch(1, 200, List.of("a")),
+      RawClient.batch(1, 201, List.of("b")),
+      RawClient.batch(1, 202, List.of("x".repeat(600_000)))
+    };
+    try (RawClient client = RawClient.overTls(CLUSTER.port(1), CLUSTER.authorityFile())) {
+      client.callItself("librdkafka", "2.0.2").authenticate(token);
+      client.timeoutMillis = 200;
+      assertThat(client.produce(topic, batches)).containsOnly(Errors.REQUEST_TIMED_OUT);
+      assertThat(client.retry(topic, batches))
+          .containsExactly(Errors.NONE, Errors.NONE, Errors.NONE, Errors.MESSAGE_TOO_LARGE);
+    }
+    assertThat(CLUSTER.storedValues(topic).stream().skip(200)).containsExactly("a", "b");
   }
 
   private static String limit(String principal) {

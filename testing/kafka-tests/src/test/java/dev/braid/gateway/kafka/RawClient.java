@@ -14,6 +14,8 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
@@ -46,6 +48,9 @@ final class RawClient implements AutoCloseable {
 
   /** The text of the last answer to a batch. */
   String lastError;
+
+  /** What its batches say that it waits. */
+  int timeoutMillis = 2 * (int) KafkaCluster.LIMIT.toMillis();
 
   RawClient(Address port) throws IOException {
     this(new Socket(port.host(), port.port()));
@@ -130,7 +135,7 @@ final class RawClient implements AutoCloseable {
   /** Sends them all before it reads an answer. */
   List<Errors> produce(String topic, MemoryRecords... batches) throws IOException {
     for (MemoryRecords batch : batches) {
-      send(request(topic, batch), PRODUCE_VERSION);
+      send(request(topic, batch).setTimeoutMs(timeoutMillis), PRODUCE_VERSION);
     }
     Stream.Builder<Errors> errors = Stream.builder();
     while (!unanswered.isEmpty()) {
@@ -139,6 +144,17 @@ final class RawClient implements AutoCloseable {
       errors.add(Errors.forCode(response.partitionResponses().getFirst().errorCode()));
     }
     return errors.build().toList();
+  }
+
+  /** Sends them again, from the oldest that has timed out, until none does. */
+  List<Errors> retry(String topic, MemoryRecords... batches) throws IOException {
+    List<Errors> ends = new ArrayList<>();
+    while (ends.size() < batches.length) {
+      produce(topic, Arrays.copyOfRange(batches, ends.size(), batches.length)).stream()
+          .takeWhile(it -> it != Errors.REQUEST_TIMED_OUT)
+          .forEach(ends::add);
+    }
+    return ends;
   }
 
   void send(ApiMessage request, int version) throws IOException {

@@ -9,12 +9,14 @@ import static org.apache.kafka.common.protocol.Errors.MESSAGE_TOO_LARGE;
 import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
 import static org.apache.kafka.common.protocol.Errors.PRODUCER_FENCED;
+import static org.apache.kafka.common.protocol.Errors.RECORD_LIST_TOO_LARGE;
 import static org.apache.kafka.common.protocol.Errors.REQUEST_TIMED_OUT;
 import static org.apache.kafka.common.protocol.Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.braid.protocol.Limits;
 import dev.braid.server.local.LocalNode;
 import java.io.EOFException;
 import java.io.IOException;
@@ -139,6 +141,65 @@ class SequencesIT {
     MemoryRecords tooLarge = batch(2, 0, List.of("x".repeat(600_000)));
     try (RawClient client = new RawClient(cluster.port(1)).callItself("librdkafka", "2.0.2")) {
       assertThat(client.produce(topic, tooLarge)).containsExactly(REQUEST_TIMED_OUT);
+    }
+  }
+
+  /** Once it has retried a batch, it takes OUT_OF_ORDER_SEQUENCE_NUMBER for a fatal error. */
+  @Test
+  void librdkafkaIsToldToRetryTheBatchesBehindARejection() throws IOException {
+    MemoryRecords tooLarge = one(0, 1, "x".repeat(Limits.MESSAGE_BYTES));
+    try (RawClient client = new RawClient(cluster.port(1)).callItself("librdkafka", "2.0.2")) {
+      client.produce(topic, one(0, 0, "a"));
+      assertThat(client.produce(topic, tooLarge, one(0, 2, "b")))
+          .containsExactly(MESSAGE_TOO_LARGE, REQUEST_TIMED_OUT);
+      assertThat(client.produce(topic, one(1, 0, "b"))).containsExactly(NONE);
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("a", "b");
+  }
+
+  @Test
+  void aBatchThatIsBeingStoredIsAnsweredBeforeItsClientHangsUp() throws IOException {
+    List<String> values = IntStream.range(0, 10_000).mapToObj(Integer::toString).toList();
+    int sent = 0;
+    try (RawClient client = connect(1)) {
+      client.timeoutMillis = 1;
+      // The port looks at its batches ten times a second, and one may be quicker than that.
+      while (client.produce(topic, batch(1, sent, values)).contains(NONE)) {
+        sent += values.size();
+        assertThat(sent).as("records with no early answer").isLessThan(500_000);
+      }
+      assertThat(client.retry(topic, batch(1, sent, values))).containsExactly(NONE);
+    }
+    assertThat(cluster.stored(topic).size()).isEqualTo(sent + values.size());
+  }
+
+  @Test
+  void headersThatAMessageHasNoRoomForArePackedIntoOne() throws IOException {
+    Header[] headers = new Header[Limits.HEADERS + 1];
+    Arrays.setAll(headers, i -> new RecordHeader("h" + i, "v".getBytes(UTF_8)));
+    var full =
+        new SimpleRecord(0, new byte[1], new byte[1], Arrays.copyOf(headers, Limits.HEADERS));
+    var over = new SimpleRecord(0, new byte[1], new byte[1], headers);
+    try (RawClient client = connect(1)) {
+      assertThat(client.produce(topic, MemoryRecords.withRecords(Compression.NONE, full, over)))
+          .containsExactly(NONE);
+    }
+    var stored = cluster.stored(topic).stream().map(it -> it.message().headers()).toList();
+    assertThat(stored.getFirst()).hasSize(Limits.HEADERS).containsKey("h127");
+    assertThat(stored.getLast())
+        .hasSize(Limits.HEADERS)
+        .containsEntry(
+            MessageBuilder.MORE_HEADERS_HEADER,
+            "\0\0\0\4h127\0\0\0\1v\0\0\0\4h128\0\0\0\1v".getBytes(UTF_8));
+  }
+
+  /** The Java client before 4.2 would send it again until its delivery timed out. */
+  @Test
+  void aBatchThatComesBackUnsplitIsRejectedForGood() throws IOException {
+    MemoryRecords tooLarge = batch(1, 0, List.of("a", "x".repeat(600_000)));
+    try (RawClient client = connect(1)) {
+      assertThat(client.produce(topic, tooLarge, tooLarge))
+          .containsExactly(MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE);
     }
   }
 
