@@ -19,6 +19,9 @@ public final class MemoryAccount {
   private final AtomicLong gatewayBytes;
   private final AtomicLong heldBytes = new AtomicLong();
 
+  /** How much of that is Kafka's batches on their way to the logs. */
+  private final AtomicLong batchBytes = new AtomicLong();
+
   /** How much of that is each group's pages. A group that holds none has no entry. */
   private final Map<Integer, Long> pageBytesByGroup = new ConcurrentHashMap<>();
 
@@ -50,6 +53,18 @@ public final class MemoryAccount {
     if (bytes != 0) {
       pageBytesByGroup.merge(group, bytes, (held, more) -> held + more == 0 ? null : held + more);
     }
+  }
+
+  /**
+   * Batches leave a quarter of what they hold, so that clients can connect and ask for metadata.
+   */
+  public long marginOfBatches() {
+    return batchBytes.get() / 4;
+  }
+
+  /** Counts bytes that are charged already as batches. Negative to release. */
+  public void countBatches(long bytes) {
+    batchBytes.addAndGet(bytes);
   }
 
   /** Charges nothing, and returns false, if there is no room. */
