@@ -6,12 +6,23 @@
 
 ## How it showed
 
-Other keys' worst second went from 43 to 115 ms after a change to pacing. One run of each. It takes plain use.
+In `real-ledger`, other keys' worst second is often over 50 ms. One run gave 43 ms before a change to pacing, and one gave 115 after it.
 
-## Fix
+## Cause
 
-None has been tried yet.
+Not that change. The commits on either side of it ran in turn, on a quiet machine of 32 cores, with seed 301. Times are in ms.
+
+| commit | other keys' worst second | longest write |
+| --- | --- | --- |
+| 14b609b5, before | 52, 172, 107, 76 | 976, 3,148, 3,682, 972 |
+| d4c23e0f, after | 37, 206, 75, 91 | 65, 1,416, 257, 1,545 |
+
+A typical second had 28 to 34 ms in all eight. On both commits, the runs that ended with 64 to 84 lanes, and not 53, had the worst seconds. Whether those further splits are the cause or an effect was not traced.
+
+## Why it is open
+
+The change stays, since it shortens the longest writes. But seven runs of eight missed the 50 ms, as in [slow-sale-with-tls](slow-sale-with-tls.md).
 
 ## Test
 
-Cannot be tested: it was seen in a run by hand, and no script has been written yet.
+Cannot be tested: it takes 32 quiet cores. `./braid bench run workloads/real-ledger.yaml --seed 301` shows it.
