@@ -6,7 +6,7 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | --- | --- |
 | workers | A long call from a lost history may overlap another worker's. A worker whose first tunnel fails may lose its slice |
 | groups | A passed sub-key is not listed while its child's log is down. Children may overtake a passed parent for 100 ms after an outage, or 2 s if they are cut off |
-| stamps | An offline read compares no stamps. An offset that is over 256 leaders old is believed |
+| stamps | An offset that is over 256 leaders old is believed |
 | producers | If a relay loses a conflicting append and not the next, that one may be stored. An honest replay may be called skipped if its lane's parents have been retired: 20 random lineages did not show it |
 | copies | An older relaxed group that is named like a mirror's is left behind by a switch, which names it |
 | reads | Each read at a lane's end commits an entry, which may use up a full disk's reserve |

@@ -1,6 +1,7 @@
 package dev.braid.history;
 
 import dev.braid.protocol.codec.Since;
+import dev.braid.protocol.model.HistoryStamp;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,7 @@ public final class Bookmark {
    * @param skippedLanes whether it has passed retired lanes that {@code given} does not name
    * @param read how far it has come in each lane at the cluster
    * @param archived how far the last manifest that it has read reaches
+   * @param histories the stamps of what it has read at the cluster
    */
   public record Image(
       long clusterId,
@@ -31,11 +33,15 @@ public final class Bookmark {
       @Since(5) Optional<Integer> archive,
       @Since(5) boolean skippedLanes,
       @Since(5) List<StampedOffset> read,
-      @Since(5) List<StampedOffset> archived) {}
+      @Since(5) List<StampedOffset> archived,
+      @Since(5) List<LaneHistory> histories) {}
+
+  public record LaneHistory(long lane, List<HistoryStamp> rows) {}
 
   private final Query query;
   private final Offsets given;
   private final Map<Long, StampedOffset> read = new TreeMap<>();
+  private final Map<Long, LaneHistory> histories = new TreeMap<>();
   private List<StampedOffset> archived;
   private long clusterId;
   private int topic;
@@ -46,7 +52,20 @@ public final class Bookmark {
   private boolean skippedLanes;
 
   public Bookmark(Query query) {
-    this(new Image(0, 0, query, 0, 0, 0, List.of(), Optional.empty(), false, List.of(), List.of()));
+    this(
+        new Image(
+            0,
+            0,
+            query,
+            0,
+            0,
+            0,
+            List.of(),
+            Optional.empty(),
+            false,
+            List.of(),
+            List.of(),
+            List.of()));
   }
 
   public Bookmark(Image image) {
@@ -60,6 +79,7 @@ public final class Bookmark {
     skippedLanes = image.skippedLanes;
     image.read.forEach(this::noteRead);
     archived = image.archived;
+    image.histories.forEach(this::noteHistory);
     given = Offsets.of(image.given);
   }
 
@@ -75,7 +95,8 @@ public final class Bookmark {
         archive,
         skippedLanes,
         List.copyOf(read.values()),
-        archived);
+        archived,
+        List.copyOf(histories.values()));
   }
 
   public Query query() {
@@ -115,6 +136,25 @@ public final class Bookmark {
   void noteRead(StampedOffset offset) {
     read.merge(
         offset.lane(), offset, (old, now) -> old.sealed() || old.next() > now.next() ? old : now);
+  }
+
+  void noteHistory(LaneHistory history) {
+    histories.put(history.lane, history);
+  }
+
+  /** Throws if the cluster gave it another message than this archived one, or ended before it. */
+  public void requireSameAs(StampedOffset copied) {
+    StampedOffset own = read.get(copied.lane());
+    LaneHistory history = histories.get(copied.lane());
+    if (own != null
+        && (copied.next() > own.next()
+            ? own.sealed()
+            : history != null && copied.contradicts(history.rows))) {
+      throw new IllegalStateException(
+          "the cluster has gone back, so the archive has other messages of lane "
+              + own.lane()
+              + " than were read. Read it again with a new bookmark");
+    }
   }
 
   public void noteArchived(List<StampedOffset> offsets) {

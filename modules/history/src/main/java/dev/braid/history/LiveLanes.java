@@ -11,7 +11,6 @@ import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Problem;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,12 +39,11 @@ public final class LiveLanes {
   private final long clusterId;
   private final TopicInfo topic;
   private final Map<Long, Located> located = new HashMap<>();
-  private final Set<Long> asked = new HashSet<>();
+  private final Map<Long, LaneInfo> asked = new HashMap<>();
 
   /** Asks each lane's leader. What the lanes then hold is a prefix of every sub-key. */
   public LiveLanes(Admin admin, String topicName, Query query) {
-    ClusterView cached = admin.cachedCluster();
-    ClusterView view = cached.topic(topicName).isPresent() ? cached : admin.cluster();
+    ClusterView view = admin.cluster(); // An old directory may give the name to another topic.
     this.admin = admin;
     this.query = query;
     this.range = query.range();
@@ -60,21 +58,29 @@ public final class LiveLanes {
           .gather(Gatherers.mapConcurrent(CONCURRENT_CALLS, it -> Map.entry(it.id(), locate(it))))
           .forEach(it -> located.compute(it.getKey(), (_, _) -> it.getValue().orElse(null)));
       next = unsettled();
+      if (next.isEmpty() && hasUnknownParent()) {
+        next = admin.cluster().lanes().stream().filter(this::isNew).toList();
+      }
     }
-    if (!next.isEmpty() || !ownEveryPosition()) {
+    if (!next.isEmpty() || !ownEveryPosition() || hasUnknownParent()) {
       throw new IllegalStateException(
           "the nodes do not agree on the lanes of topic '" + topicName + "': try again");
     }
   }
 
   private boolean isNew(LaneInfo lane) {
-    return lane.topic() == topic.id() && lane.range().overlaps(range) && asked.add(lane.id());
+    return lane.topic() == topic.id()
+        && lane.range().overlaps(range)
+        && asked.putIfAbsent(lane.id(), lane) == null;
   }
 
   /** Empty if it has been retired. */
   private Optional<Located> locate(LaneInfo lane) {
-    return unlessExpired(() -> admin.locateTimes(lane.id(), query.fromMillis(), query.toMillis()))
-        .map(extent -> new Located(lane, extent));
+    return extentOf(lane.id()).map(extent -> new Located(lane, extent));
+  }
+
+  private Optional<LaneExtent> extentOf(long lane) {
+    return unlessExpired(() -> admin.locateTimes(lane, query.fromMillis(), query.toMillis()));
   }
 
   /**
@@ -98,6 +104,21 @@ public final class LiveLanes {
                             .anyMatch(child -> child.range().overlaps(it.lane.range())))
             .map(Located::lane);
     return Stream.concat(children.stream(), overtaken).toList();
+  }
+
+  /**
+   * A retired lane names no children, so an old directory may hide lanes that come between it and
+   * one that was found by way of a merge. Only a parent's own log can say that it is retired too.
+   */
+  private boolean hasUnknownParent() {
+    List<LaneInfo> retired = asked.values().stream().filter(it -> isAbsent(it.id())).toList();
+    return located.values().stream()
+        .filter(child -> retired.stream().anyMatch(it -> it.range().overlaps(child.lane.range())))
+        .filter(this::lacksAParent)
+        .flatMap(child -> child.lane.parents().stream())
+        .filter(parent -> !asked.containsKey(parent))
+        .distinct()
+        .anyMatch(parent -> extentOf(parent).isPresent());
   }
 
   private Set<Long> parents() {

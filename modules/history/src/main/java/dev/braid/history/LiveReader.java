@@ -68,6 +68,7 @@ public final class LiveReader {
     lanes.absentAncestors().forEach(it -> given.raise(it, Range.ALL, Offsets.FINISHED));
     for (LiveLanes.Located lane : all) {
       LaneExtent extent = lane.extent();
+      bookmark.noteHistory(new Bookmark.LaneHistory(lane.id(), extent.history()));
       if (extent.from() > extent.start()
           || extent.droppedMillis() < bookmark.query().fromMillis()) {
         pass(lane, extent.from());

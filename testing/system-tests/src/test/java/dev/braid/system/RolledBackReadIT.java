@@ -54,6 +54,38 @@ class RolledBackReadIT {
     assertThat(release.text(read + " --bookmark early")).hasLineCount(7);
   }
 
+  @Test
+  void aBookmarkOfTheLostHistoryIsRefusedByAnArchiveOfTheNewOne() throws Exception {
+    Release release = new Release(folder);
+    cluster.start(1, Map.of());
+    cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT.withSplitting(false));
+    String online = " pay --timeout 60s --seeds " + cluster.seeds();
+    String place = " --archive " + Files.createDirectory(folder.resolve("archive"));
+    LocalNode node = cluster.processes.nodes().getFirst();
+    send(2);
+    release.succeed("read --bookmark early" + online, "");
+    node.stop();
+    FaultsIT.copy(node.data(), folder.resolve("backup"));
+    cluster.processes.start();
+    send(3);
+    release.succeed("read --bookmark late" + online, "");
+    node.kill();
+    node.wipe();
+    FaultsIT.copy(folder.resolve("backup"), node.data());
+    cluster.processes.start();
+    send(7);
+    Process copier = release.command("archive run" + online + place).start();
+    try {
+      awaitArchived(release, place, 9);
+    } finally {
+      copier.destroyForcibly().onExit().join();
+    }
+
+    String offline = "read pay --json --offline" + place;
+    assertThat(release.fail(1, offline + " --bookmark late", "")).contains("has gone back");
+    assertThat(release.text(offline + " --bookmark early")).hasLineCount(7);
+  }
+
   private static void awaitArchived(Release release, String place, int count) {
     Wait.until(
         () ->

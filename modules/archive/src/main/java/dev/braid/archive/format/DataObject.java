@@ -1,7 +1,9 @@
 package dev.braid.archive.format;
 
 import dev.braid.history.Span;
+import dev.braid.history.StampedOffset;
 import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
@@ -25,9 +27,15 @@ import java.util.stream.Collectors;
  *
  * @param spans the messages that count. In a manifest, those that an earlier object has are left
  *     out
+ * @param stamps enough of its messages' stamps to show any other history
  */
 public record DataObject(
-    String name, int checksum, long oldestMillis, long newestMillis, List<Span> spans) {
+    String name,
+    int checksum,
+    long oldestMillis,
+    long newestMillis,
+    List<Span> spans,
+    @Since(5) List<StampedOffset> stamps) {
   private static final int BLOCK_BYTES = 64 << 10;
   private static final long INDEX_KEYS = -1;
 
@@ -57,6 +65,10 @@ public record DataObject(
         batch.stream()
             .map(it -> new Span(it.lane(), it.range(), it.from(), it.to()))
             .sorted(Comparator.comparingLong(Span::from))
+            .toList(),
+        batch.stream()
+            .flatMap(it -> StampedOffset.within(it.lane(), it.from(), it.to(), it.history()))
+            .distinct()
             .toList());
   }
 
@@ -93,7 +105,7 @@ public record DataObject(
   }
 
   public DataObject withSpans(List<Span> others) {
-    return new DataObject(name, checksum, oldestMillis, newestMillis, others);
+    return new DataObject(name, checksum, oldestMillis, newestMillis, others, stamps);
   }
 
   /** The same, with only a range's messages counting. */

@@ -19,7 +19,7 @@ public record Receipt(
 
   /** From a copier that has found a rollback. No keeper passes it. */
   public static final Receipt ROLLED_BACK =
-      new Receipt(List.of(), new DataObject("", 0, 0, 0, List.of()), List.of());
+      new Receipt(List.of(), new DataObject("", 0, 0, 0, List.of(), List.of()), List.of());
 
   /** Saves a batch as a new object. */
   public static Receipt write(Archive archive, List<SlicePages> batch, long newestManifest) {

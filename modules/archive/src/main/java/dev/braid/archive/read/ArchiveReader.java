@@ -1,11 +1,13 @@
 package dev.braid.archive.read;
 
 import dev.braid.archive.format.Archive;
+import dev.braid.archive.format.DataObject;
 import dev.braid.archive.format.Manifest;
 import dev.braid.history.Bookmark;
 import dev.braid.history.LiveReader;
 import dev.braid.history.Query;
 import dev.braid.history.Receiver;
+import dev.braid.history.StampedOffset;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Page;
 import java.util.List;
@@ -21,7 +23,7 @@ public final class ArchiveReader {
 
   private static final int CONCURRENT_WHOLE_READS = 4;
 
-  private record Read(long manifest, List<Page.Item> items) {}
+  private record Read(long manifest, List<Page.Item> items, List<StampedOffset> stamps) {}
 
   private final Bookmark bookmark;
   private final Receiver receiver;
@@ -60,7 +62,8 @@ public final class ArchiveReader {
                     it ->
                         new Read(
                             it.manifest(),
-                            it.object().map(object -> object.read(archive)).orElse(List.of()))))
+                            it.object().map(object -> object.read(archive)).orElse(List.of()),
+                            it.object().map(DataObject::stamps).orElse(List.of()))))
             .allMatch(reader::give);
     if (finished && reader.first <= reader.last) {
       bookmark.moveTo(reader.last + 1, 0);
@@ -91,6 +94,7 @@ public final class ArchiveReader {
   }
 
   private boolean give(Read read) {
+    read.stamps.forEach(bookmark::requireSameAs);
     if (read.manifest > bookmark.manifest()) {
       bookmark.moveTo(read.manifest, 0);
       seen = 0;
