@@ -39,6 +39,7 @@ add switches to the product. Do this again at any upgrade of MicroRaft.
 | entries go once to a follower that has not answered | `OverloadTest.entriesGoOnlyOnceToAFollowerThatIsSlowToAnswer` |
 | only a format founds a log | `emptyDisksNeverFoundALogAgain` |
 | remember a loss across restarts | `norAfterItHasCopiedALogAndRestarted` |
+| a follower acknowledges no more than it was offered | `LaterHistoryTest`, where the third node is cut off |
 
 **Wrong guesses.** Two tests passed at first without their guards. A rolled-back follower that is only 50 entries behind is refilled by
 one append, which hides a match index that is too high; it takes more than a batch. And a hand-over that does not hold proposals

@@ -4,7 +4,6 @@ import dev.braid.broker.export.StoredReplica.Extent;
 import dev.braid.log.Epochs;
 import dev.braid.log.Members;
 import dev.braid.protocol.model.Delivery;
-import dev.braid.protocol.model.MessageId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -37,7 +36,7 @@ final class LogCopies {
     }
   }
 
-  /** Message IDs are unique, so two histories do not meet again once they have parted. */
+  /** A replay may give two histories one ID at one offset, but not at one time. */
   private boolean agrees(StoredReplica other, Extent its) {
     long lane = its.info().id();
     long shared = sharedEnd(other, lane);
@@ -48,9 +47,13 @@ final class LogCopies {
         || (its.committed().sealed() && !its.seal().equals(own.get().seal()))) {
       return false;
     }
-    List<MessageId> ids = new ArrayList<>();
+    List<Object> ids = new ArrayList<>();
     for (StoredReplica it : List.of(latest, other)) {
-      it.read(lane, Math.max(0, shared - 1), shared, delivery -> ids.add(delivery.id()));
+      it.read(
+          lane,
+          Math.max(0, shared - 1),
+          shared,
+          delivery -> ids.add(List.of(delivery.id(), delivery.timeMillis())));
     }
     return ids.stream().distinct().count() <= 1;
   }

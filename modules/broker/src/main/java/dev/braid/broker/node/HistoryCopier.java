@@ -10,9 +10,9 @@ import dev.braid.log.store.Recovery;
 import dev.braid.log.store.StoredLog;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.MalformedException;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
-import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
@@ -201,7 +201,7 @@ final class HistoryCopier {
                     stored
                         .in(files)
                         .page(lane.id(), live.from())
-                        .map(own -> firstId(own).equals(firstId(live))),
+                        .map(own -> beginAlike(lane, own, live)),
                 same -> {
                   if (same) {
                     shared.put(lane.info(), live.from() + 1);
@@ -224,10 +224,21 @@ final class HistoryCopier {
     return !target.isMerged() && target.directory().lineage().precedes(lane);
   }
 
-  private static Optional<MessageId> firstId(Page page) {
+  /**
+   * A replay has its old ID, and may land on its old offset. Only its time and its stamp differ.
+   */
+  private static boolean beginAlike(Lane lane, Page own, Page live) {
+    return firstOf(own).equals(firstOf(live))
+        && HistoryStamps.before(lane.history(), live.from() + 1)
+            .filter(it -> HistoryStamps.contradict(live.history(), it))
+            .isEmpty();
+  }
+
+  private static Optional<List<Object>> firstOf(Page page) {
     return Optional.of(new Page.Reader(page))
         .filter(Page.Reader::hasNext)
-        .map(it -> it.next().id());
+        .map(Page.Reader::next)
+        .map(it -> List.of(it.id(), it.timeMillis()));
   }
 
   private void onCompared(Rest rest) {

@@ -41,7 +41,8 @@ public final class ReplicaFolders {
   /**
    * Which replica a folder holds.
    *
-   * @param displacedAt the version at which its earlier folder had to be set aside; or 0
+   * @param displacedAt the version at which its earlier folder had to be set aside; or 0. It is one
+   *     more for each that a {@link HistoryCheck} has failed since
    */
   record Name(int log, long generation, long displacedAt) {
     static Optional<Name> parse(String text) {
@@ -97,6 +98,9 @@ public final class ReplicaFolders {
   private long copyAt;
   private final Set<String> setAside = new TreeSet<>();
   private final Set<Name> unsaved = new HashSet<>();
+
+  /** Their replicas may still be members. After a restart one is opened, and found out, again. */
+  private final Set<Name> ofLostHistories = new HashSet<>();
 
   ReplicaFolders(NodeContext node) {
     this.node = node;
@@ -159,6 +163,20 @@ public final class ReplicaFolders {
     unsaved.add(folder);
     mark(folder.text());
     copyAt = node.nanos() + SETTLE_NANOS;
+  }
+
+  void neverReopen(Name folder) {
+    ofLostHistories.add(folder);
+  }
+
+  Name nameFor(int log, long generation, long displacedAt) {
+    return new Name(
+        log,
+        generation,
+        ofLostHistories.stream()
+            .filter(it -> it.log == log && it.generation == generation)
+            .mapToLong(it -> it.displacedAt + 1)
+            .reduce(displacedAt, Math::max));
   }
 
   public static boolean isCopied(Files files) {

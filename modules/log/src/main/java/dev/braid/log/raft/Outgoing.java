@@ -25,6 +25,12 @@ final class Outgoing implements Transport {
   private boolean probedByGap;
   private long candidateNonce;
 
+  /**
+   * The last entry of the append that is being answered. Guard: MicroRaft would acknowledge all
+   * that it has committed, which may be of another history than the leader's.
+   */
+  private long offeredUpTo;
+
   Outgoing(
       ReplicaContext context,
       Raft raft,
@@ -42,6 +48,9 @@ final class Outgoing implements Transport {
 
   /** Notes what MicroRaft is about to be handed, since its answer will not say. */
   void inAnswerTo(LogMessage.OfRaft message, int term) {
+    if (message instanceof LogMessage.Append append) {
+      offeredUpTo = append.previous().index() + append.frames().size();
+    }
     probedByGap =
         message instanceof LogMessage.Append append && append.gap() && append.term() >= term;
     candidateNonce =
@@ -73,7 +82,7 @@ final class Outgoing implements Transport {
               to,
               new LogMessage.Appended(
                   term,
-                  success.getLastLogIndex(),
+                  Math.min(success.getLastLogIndex(), offeredUpTo),
                   success.getFlowControlSequenceNumber(),
                   owner.standing(),
                   owner.space(),

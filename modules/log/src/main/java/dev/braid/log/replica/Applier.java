@@ -9,6 +9,7 @@ import dev.braid.log.store.Tail;
 import dev.braid.protocol.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -127,5 +128,9 @@ final class Applier {
 
   void stop() {
     stopped = true;
+  }
+
+  Optional<Point> settledAt() {
+    return isDone() ? Optional.of(applied()) : Optional.empty();
   }
 }

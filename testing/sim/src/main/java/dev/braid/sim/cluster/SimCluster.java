@@ -137,6 +137,10 @@ public final class SimCluster {
     return new SimCluster(world, nodes, zones, LogSettings.DEFAULT, tuning, format);
   }
 
+  public static SimCluster launch(World world, int nodes, LogSettings log, int format) {
+    return new SimCluster(world, nodes, 1, log, Tuning.DEFAULT, format);
+  }
+
   /** Starts one more node, which joins by itself. */
   public SimNode addNode() {
     return enrol(world.machine("n" + (nodes.size() + 1)), 0);

@@ -1,0 +1,169 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.Lanes;
+import dev.braid.log.LogMessage;
+import dev.braid.log.LogMessage.OfHistory.Verdict;
+import dev.braid.log.Point;
+import dev.braid.log.ReplicaContext;
+import dev.braid.log.replica.Replica;
+import dev.braid.protocol.model.HistoryStamp;
+import dev.braid.protocol.model.HistoryStamps;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.ReplicaId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Finds whether a replica has committed what its log has lost. Messages change no directory, so
+ * only the logs can show that. A replica asks before it is deleted, and before it follows a leader
+ * that has committed without it.
+ */
+final class HistoryCheck {
+  private final NodeContext node;
+  private final ReplicaContext context;
+  private final Replica replica;
+
+  /** Empty for the controller's log. */
+  private final Optional<LaneLog> log;
+
+  private int followedTerm;
+  private Optional<Point> kept = Optional.empty();
+  private boolean lost;
+
+  /** The last append that waits for an answer; or null. */
+  private Held held;
+
+  private record Held(ReplicaId from, long epoch, LogMessage.Append append) {}
+
+  HistoryCheck(NodeContext node, ReplicaContext context, Replica replica, Optional<LaneLog> log) {
+    this.node = node;
+    this.context = context;
+    this.replica = replica;
+    this.log = log;
+  }
+
+  /** If so, the replica's folder must be set aside. */
+  boolean hasFailed() {
+    return lost;
+  }
+
+  /** Whether a voter has said, since this replica was replaced, that it has all its messages. */
+  boolean isKept() {
+    return kept.isPresent() && kept.equals(replica.settledAt());
+  }
+
+  boolean allowsDeleting() {
+    if (hasNothingToAsk() || isKept()) {
+      return true;
+    }
+    listedVoters().forEach(this::ask);
+    return false;
+  }
+
+  /** Passes on to the replica whatever it may hear. */
+  void receive(ReplicaId from, long epoch, LogMessage message) {
+    switch (message) {
+      case LogMessage.AskHistory question -> log.ifPresent(it -> answer(it, from, question));
+      case LogMessage.OfHistory answer -> onAnswer(from, answer);
+      case LogMessage.Aside aside -> log.ifPresent(it -> it.onAside(from, aside));
+      case LogMessage.Append append when !context.epochs().isSuperseded(from, epoch) ->
+          onAppend(from, epoch, append);
+      default -> replica.receive(from, epoch, message);
+    }
+  }
+
+  private void onAppend(ReplicaId from, long epoch, LogMessage.Append append) {
+    if (replica.isContradictedBy(append)) {
+      lost = true;
+    } else if (append.term() == followedTerm
+        || append.term() < replica.term()
+        || !replica.isOpen()) {
+      replica.receive(from, epoch, append);
+    } else if (beginsItsTerm(append) || hasNothingToAsk()) {
+      follow(new Held(from, epoch, append));
+    } else {
+      held = new Held(from, epoch, append);
+      ask(from);
+    }
+  }
+
+  /** Such a leader has yet to apply its log, and so could not answer. */
+  private static boolean beginsItsTerm(LogMessage.Append append) {
+    return !append.gap()
+        && append.previous().term() < append.term()
+        && append.commitIndex() <= append.previous().index();
+  }
+
+  private void follow(Held first) {
+    held = null;
+    followedTerm = first.append.term();
+    onAppend(first.from, first.epoch, first.append);
+  }
+
+  private boolean hasNothingToAsk() {
+    return log.isEmpty()
+        || node.format().get() < LogMessage.Aside.FORMAT
+        || !replica.isOpen()
+        || (replica.settledAt().isPresent() && ends().isEmpty());
+  }
+
+  private void ask(ReplicaId peer) {
+    replica.settledAt().ifPresent(at -> context.send(peer, new LogMessage.AskHistory(at, ends())));
+  }
+
+  private List<LogMessage.LaneEnd> ends() {
+    return log.orElseThrow().lanes().all().stream()
+        .filter(it -> it.index().start() < it.end())
+        .map(
+            it ->
+                new LogMessage.LaneEnd(
+                    it.id(), it.end(), HistoryStamps.at(it.history(), it.end() - 1)))
+        .toList();
+  }
+
+  /** Any replica may be behind, so only a leader that has just committed can say what is lost. */
+  private void answer(LaneLog own, ReplicaId asker, LogMessage.AskHistory question) {
+    if (own.leader() == null || hasAll(own.lanes(), question)) {
+      reply(own, asker, question, Verdict.UNKNOWN);
+    } else {
+      own.leader().afterACommit(() -> reply(own, asker, question, Verdict.LOST));
+    }
+  }
+
+  private void reply(
+      LaneLog own, ReplicaId asker, LogMessage.AskHistory question, Verdict otherwise) {
+    Verdict verdict = hasAll(own.lanes(), question) ? Verdict.KEPT : otherwise;
+    context.send(asker, new LogMessage.OfHistory(question.applied(), verdict));
+  }
+
+  private static boolean hasAll(Lanes lanes, LogMessage.AskHistory question) {
+    return question.lanes().stream().allMatch(its -> has(lanes, its));
+  }
+
+  private static boolean has(Lanes lanes, LogMessage.LaneEnd its) {
+    Lane lane = lanes.get(its.lane());
+    return lane == null
+        ? lanes.isGone(its.lane())
+        : !HistoryStamps.lack(
+            lane.history(), lane.end(), new HistoryStamp(its.end() - 1, its.stamp()));
+  }
+
+  private void onAnswer(ReplicaId from, LogMessage.OfHistory answer) {
+    if (replica.settledAt().filter(answer.applied()::equals).isEmpty()) {
+      return;
+    }
+    lost |= answer.verdict() == Verdict.LOST;
+    if (answer.verdict() == Verdict.KEPT && listedVoters().contains(from)) {
+      kept = Optional.of(answer.applied()).filter(_ -> replica.mayBeDeleted());
+    }
+    if (!lost && held != null && held.from.equals(from)) {
+      follow(held);
+    }
+  }
+
+  private List<ReplicaId> listedVoters() {
+    return node.metadata().log(context.log()).map(LogInfo::voters).orElse(List.of());
+  }
+}

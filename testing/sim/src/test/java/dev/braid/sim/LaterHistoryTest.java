@@ -1,0 +1,145 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.codec.Format;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimOutbox;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.SimDisk;
+import dev.braid.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two disks go back, and a third has the only copy of later messages, which are easy to miss. */
+class LaterHistoryTest {
+  private static final LogSettings SMALL =
+      new LogSettings(64 << 10, 32_768, 64 << 10, 100 << 20, 4 << 20, false);
+
+  private final World world = World.scripted();
+  private final List<Sent> owed = new ArrayList<>();
+  private SimCluster cluster;
+
+  enum Third {
+    REPLACED,
+    DOWN,
+    CUT_OFF
+  }
+
+  /** After 200, the leader no longer has the entries at which the histories part. */
+  @ParameterizedTest(name = "format {0}, {1}, {2} sends since")
+  @CsvSource({
+    "5, REPLACED, 5",
+    "5, REPLACED, 200",
+    "5, DOWN, 5",
+    "5, DOWN, 200",
+    "5, CUT_OFF, 5",
+    "5, CUT_OFF, 200",
+    "4, DOWN, 5",
+    "4, CUT_OFF, 5"
+  })
+  void theyAreCopiedThoughNoDirectoryHasChanged(int format, Third fate, int sends) {
+    start(3, format);
+    List<SimNode> two = List.copyOf(cluster.nodes().subList(0, 2));
+    SimNode third = cluster.nodes().getLast();
+    List<SimDisk.Backup> copies = two.stream().map(it -> it.machine().disk().backUp()).toList();
+    send(20);
+    IntStream.range(0, 20).forEach(_ -> cluster.admin().view());
+    world.runFor(2 * SECOND);
+    world.network().isolate(third.machine());
+    if (fate != Third.CUT_OFF) {
+      third.machine().kill();
+    }
+    two.forEach(it -> it.machine().kill());
+    two.forEach(it -> it.machine().disk().restore(copies.get(it.id() - 1)));
+    two.forEach(SimNode::start);
+    world.runFor(2 * SECOND);
+    two.forEach(cluster.admin()::vouch);
+    send(sends);
+    if (fate == Third.REPLACED) {
+      cluster.addNode();
+      world.runFor(45 * SECOND);
+    }
+
+    world.network().heal();
+    if (fate != Third.CUT_OFF) {
+      third.start();
+    }
+    world.runFor(20 * SECOND);
+
+    assertThat(cluster.readAll())
+        .as("all that was saved")
+        .containsExactlyInAnyOrderElementsOf(owed);
+    assertThat(third.broker().report().notices())
+        .anyMatch(it -> it.text().contains("The log has all its messages"));
+    third.machine().losePower();
+    third.start();
+    cluster.awaitWhole();
+    two.getFirst().machine().kill();
+    send(1);
+  }
+
+  @Test
+  @KnownBug(value = "later-history-goes-unnoticed", failure = "all that was saved")
+  void evenFromAReplacedNodeInFormat4() {
+    theyAreCopiedThoughNoDirectoryHasChanged(Format.FIRST_ROLLING, Third.REPLACED, 5);
+  }
+
+  @ParameterizedTest(name = "format {0}")
+  @ValueSource(ints = {Format.FIRST_ROLLING, Format.CURRENT})
+  void andThoughAReplayHasLandedOnItsOldOffsets(int format) {
+    start(4, format);
+    Rollback rollback = new Rollback(cluster);
+    cluster.admin().call(new Operation.DrainNode(3, true), Result.Done.class);
+    world.runFor(8 * SECOND);
+    send(5);
+    SimOutbox outbox = cluster.outbox("orders", "payments");
+    List<Sent> rows = IntStream.range(0, 40).mapToObj(i -> outbox.add("k" + i, "", 32)).toList();
+    SimOutbox.Copy first = outbox.startCopy(ProducerOptions.DEFAULT);
+    cluster.await("all is saved", () -> rows.stream().allMatch(Sent::isSaved));
+    first.machine().losePower();
+    world.runFor(SECOND);
+    cluster.nodes().getLast().machine().kill();
+    rollback.goBack();
+    send(5);
+    outbox.startCopy(ProducerOptions.DEFAULT);
+    world.runFor(5 * SECOND);
+
+    cluster.nodes().getLast().start();
+    world.runFor(20 * SECOND);
+
+    owed.addAll(rows);
+    assertThat(cluster.readAll()).containsExactlyInAnyOrderElementsOf(owed);
+  }
+
+  private void start(int nodes, int format) {
+    cluster = SimCluster.launch(world, nodes, SMALL, format);
+    cluster.awaitWhole();
+    cluster.admin().createTopic("orders", 1, TopicSettings.DEFAULT.withSplitting(false));
+    send(3);
+    world.runFor(10 * SECOND);
+  }
+
+  private void send(int count) {
+    SimProducer producer = cluster.producer("orders");
+    for (int i = 0; i < count; i++) {
+      owed.add(producer.send("m" + owed.size(), "", 2_000));
+      cluster.await("it is saved", owed.getLast()::isSaved);
+    }
+    producer.crash();
+  }
+}
