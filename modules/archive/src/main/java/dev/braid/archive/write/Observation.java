@@ -169,7 +169,7 @@ final class Observation {
     List<NodeReport.OfCursor> cursors = cursorsOf(group);
     Set<Long> parked = new TreeSet<>();
     cursors.forEach(cursor -> cursor.parked().forEach(it -> parked.add(it.subKey().position())));
-    if (!isComplete() || cursors.stream().anyMatch(it -> !it.waitingFor().isEmpty())) {
+    if (!isCompleteFor(group) || cursors.stream().anyMatch(it -> !it.waitingFor().isEmpty())) {
       before.ifPresent(it -> parked.addAll(it.parked()));
     }
     Set<Long> doubtful = mayHavePassedOn(group);
@@ -219,7 +219,7 @@ final class Observation {
                       || it.slices().stream().anyMatch(slice -> slice.offset() < lane.endOffset()))
           .forEach(_ -> unfinished.add(lane.lane()));
     }
-    return !isComplete()
+    return !isCompleteFor(group)
         || !cursorsOf(group).stream().allMatch(it -> unfinished.containsAll(it.waitingFor()));
   }
 
@@ -234,6 +234,12 @@ final class Observation {
 
   private static Stream<NodeReport.OfCursor> cursorOf(GroupInfo group, NodeReport.OfLane lane) {
     return lane.cursors().stream().filter(it -> it.group() == group.id());
+  }
+
+  /** The lanes answered after the directory did, and may have deleted the group by then. */
+  private boolean isCompleteFor(GroupInfo group) {
+    return isComplete()
+        && lanes.stream().allMatch(it -> it.sealed() || cursorOf(group, it).findAny().isPresent());
   }
 
   private boolean isComplete() {

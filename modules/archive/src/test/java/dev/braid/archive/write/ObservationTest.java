@@ -94,6 +94,34 @@ class ObservationTest {
     assertThat(Offsets.of(state.expired()).at(LANE, 0)).isEqualTo(4);
   }
 
+  @Test
+  void aLaneThatHasAlreadyDeletedAGroupUnparksNothing() {
+    observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 10));
+    TopicState.Group was = state.groups().getFirst();
+    var parking =
+        new TopicState.Group(
+            was.id(),
+            was.name(),
+            true,
+            false,
+            LEDGER.hold(),
+            was.deadLetters(),
+            was.handled(),
+            List.of(5L));
+    state =
+        new TopicState(
+            1, 1, TOPIC.settings(), state.listed(), List.of(), List.of(), List.of(parking));
+
+    observe(
+        TOPIC,
+        List.of(LEDGER),
+        List.of(LANE),
+        new NodeReport.OfLane(LANE, TOPIC.id(), false, 0, 10, 0, 0, 0, List.of(), List.of()));
+    assertThat(state.groups().getFirst().parked()).containsExactly(5L);
+    observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 10));
+    assertThat(state.groups().getFirst().parked()).as("after a release").isEmpty();
+  }
+
   /** Of ten messages, so many have been passed and dropped. */
   private static NodeReport.OfLane report(long lane, boolean sealed, long passed) {
     var slices = List.of(new NodeReport.OfSlice(Range.ALL, passed, 0));
