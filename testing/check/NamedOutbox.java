@@ -5,7 +5,8 @@ import java.util.function.Consumer;
 
 /**
  * An outbox table, and two copies of its named producer, one of them behind relays. A row is
- * answered when either first has it confirmed. A conflict ends the run.
+ * answered when either first has it confirmed. A conflict ends the run. A third copy skips and
+ * reuses numbers, and logs what it is told.
  */
 final class NamedOutbox {
   /** Rows are deleted late, so that a replay repeats many that were confirmed. */
@@ -27,6 +28,16 @@ final class NamedOutbox {
   private final ConcurrentSkipListMap<Long, Row> rows = new ConcurrentSkipListMap<>();
 
   NamedOutbox(Api api, String topic, String name) {
+    Thread.startVirtualThread(
+        () -> {
+          for (; ; Driver.sleep(500)) {
+            try {
+              misnumber(api.new NamedSender(topic, name, 32));
+            } catch (RuntimeException e) {
+              System.err.println(name + " could not start: " + e);
+            }
+          }
+        });
     for (int connections : List.of(32, 2)) {
       Thread.startVirtualThread(
           () -> {
@@ -46,6 +57,23 @@ final class NamedOutbox {
     while (rows.size() > KEPT_ROWS && rows.firstEntry().getValue().answered.get()) {
       rows.pollFirstEntry();
     }
+  }
+
+  /** Sends another message of a confirmed row's order, under its number or the gap before that. */
+  private void misnumber(Api.NamedSender sender) {
+    List<Long> numbers = List.copyOf(rows.keySet());
+    var dice = ThreadLocalRandom.current();
+    int at = numbers.size() < 2 ? 0 : dice.nextInt(1, numbers.size());
+    Row row = at == 0 ? null : rows.get(numbers.get(at));
+    if (row != null && row.answered.get()) {
+      Api.Content it = row.content;
+      long number = Math.max(numbers.get(at - 1) + 1, numbers.get(at) - dice.nextInt(2));
+      var answer = new CompletableFuture<Api.Answer>();
+      sender.send(
+          number, new Api.Content(it.key(), it.subKey(), Map.of(), new byte[8]), answer::complete);
+      System.err.println("misnumbered " + number + ": " + answer.join().outcome());
+    }
+    sender.crash();
   }
 
   private void publishAndCrash(Api.NamedSender sender) {

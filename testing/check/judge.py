@@ -63,6 +63,7 @@ PROMISES = {
     "A1": "an offset has one message, and one time",
     "J1": "what is delivered was sent, unchanged",
     "J2": "the limits on a message",
+    "J21": "a skipped or reused number is not confirmed",
     "J6": "no call outlasts its worker's close",
     "J9": "a deleted topic's workers stop",
     "J11": "a failure is final only with cause",

@@ -206,7 +206,7 @@ def waiting(s):
 
 @timetable(nodes=5)
 def named(s):
-    """Named producers take part in the sales, and crash and replay, while nodes fail at splits and merges."""
+    """Named producers take part in the sales, and crash, replay and misnumber, while nodes fail at splits and merges."""
     for _ in range(2):
         s.produce("pay", "named", 60)
     for turn, way in enumerate([s.pause, s.isolate, s.power_off] * 2):
@@ -215,6 +215,10 @@ def named(s):
         with s.fault(f"{way.__name__} node {turn % 5 + 1} at a {kind.lower()}"):
             way(turn % 5 + 1)
             sleep(3)
+    told = [it for it in (s.out / "producers.log").read_text().splitlines() if it.startswith("misnumbered")]
+    s.fact("J21", any(it.endswith("not-written") for it in told), "no skipped or reused number was a conflict")
+    for it in told:
+        s.fact("J21", not it.endswith("saved"), it)
 
 
 @timetable(nodes=5, stale_producers=60)
