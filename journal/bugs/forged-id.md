@@ -19,17 +19,20 @@ To match one message's takes 2⁶⁴ more hashes, between its send and its deliv
 
 A named producer loses nothing either. Its log refuses an append whose ID it knows under another principal, and [confirms no duplicate without proof](presumed-duplicate-is-not-stored.md). A forger who reaches a log first shuts the name out of it, with an error that says so.
 
-What is left is that the two share a lane's sequence numbers, so the victim stops, with an error, as a clone does. For that, these were weighed. Only the first was measured, and none was built into a node.
+In format 5 a forger no longer stops a plain producer. A lane keeps its sequence numbers under a second hash of its secret (`RowKeys`), which no client is told, so nobody can search for it.
+
+What is left is the forger who shuts a name out, which includes a gateway's sessions. A name has no secret, and its records do not say whose they are, so a shared ID would spoil the proof of its duplicates. These were weighed too. Only the first was measured, and none was built into a node.
 
 - **More rounds** raise the cost of each connection as much as that of a forgery, and a node pays it for anyone with a right. The 256 rounds take 0.03 ms. With 65,536 a forgery takes 2⁶⁵ hashes, but each proof takes 6.5 ms of the node's loop, so eight connections at once would break promise 6.
 - **Remembering each ID's whole digest** protects a producer only on the nodes that it has connected to since they started.
 - **A keyed hash,** with a secret of the cluster's, would make each guess a request. But a producer could then learn its ID only from a node, and it numbers its sends before it has reached one.
+- **Rows by principal and ID** would store a retry twice if its certificate were renewed under another name.
 - **IDs of 128 bits** would do. That changes records, deduplication rows and checkpoints. So a fix is possible, and was not attempted.
 
 ## Cost
 
-That of [clones-share-ids](clones-share-ids.md).
+That of [clones-share-ids](clones-share-ids.md). In format 5, with credentials, an entry has 9 more bytes for each producer's run of appends, and a relayed request about as many. A relay's appends wait until it has heard of the raise. A row that was begun before the raise stays under its ID until it is forgotten.
 
 ## Test
 
-Cannot be tested: a forgery takes about 2⁵⁷ hashes, which is months of a graphics card. `SharedProducerIdTest` shows what one would achieve, and `ProvedDuplicatesTest.anotherPrincipalCannotPassANamesNumbers` what it no longer can.
+Cannot be tested: a forgery takes about 2⁵⁷ hashes, which is months of a graphics card. `SharedProducerIdTest` and `ProvedDuplicatesTest.anotherPrincipalCannotPassANamesNumbers` show what one no longer achieves.

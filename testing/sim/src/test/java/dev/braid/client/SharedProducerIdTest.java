@@ -12,10 +12,13 @@ import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Host;
 import dev.braid.sim.cluster.SimCluster;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two producers have one ID: they are clones, or one has found a secret with the other's. */
 class SharedProducerIdTest {
@@ -42,6 +45,21 @@ class SharedProducerIdTest {
     assertThat(stored()).containsExactly(saved);
   }
 
+  @ParameterizedTest(name = "{0} connections")
+  @ValueSource(ints = {2, 32})
+  void anotherSecretWithTheSameIdStopsNobody(int connections) {
+    var options = ProducerOptions.DEFAULT.withDirectConnections(connections);
+    Producer victim = connect("victim", "one secret", options);
+    Producer forger = connect("forger", "another", options);
+    List<MessageId> saved = new ArrayList<>();
+    for (int turn = 0; turn < 40; turn++) {
+      for (Producer producer : List.of(victim, forger)) {
+        saved.add(send(producer, "shop" + turn % 20).join());
+      }
+    }
+    assertThat(stored()).containsExactlyInAnyOrderElementsOf(saved);
+  }
+
   private CompletableFuture<MessageId> send(Producer producer, String merchant) {
     var sent = producer.send(Message.of(merchant, "order", "paid 5.00".getBytes(UTF_8)));
     cluster.await("it is answered", sent::isDone);
@@ -62,12 +80,17 @@ class SharedProducerIdTest {
   }
 
   private Producer connect(String name) {
+    return connect(name, "", ProducerOptions.DEFAULT);
+  }
+
+  /** Without rules no node checks that the secret yields the ID, which spares the search. */
+  private Producer connect(String name, String secret, ProducerOptions options) {
     Host host = cluster.client(name).boot();
-    Contact contact = new Contact(List.of(cluster.nodes().getFirst().machine().address()), "");
+    Contact contact =
+        new Contact(List.of(cluster.nodes().getFirst().machine().address()), "", secret);
     MapFetcher maps = new MapFetcher(host, contact);
     Producer producer =
-        new BufferedProducer(
-            host, maps, contact, TOPIC, 7, ProducerOptions.DEFAULT, new HashSet<>());
+        new BufferedProducer(host, maps, contact, TOPIC, 7, options, new HashSet<>());
     cluster.world().runFor(SECOND);
     return producer;
   }

@@ -1,5 +1,6 @@
 package dev.braid.broker.cluster;
 
+import dev.braid.broker.lane.RowKeys;
 import dev.braid.protocol.wire.Reply;
 
 /**
@@ -27,6 +28,11 @@ public interface Client {
   /** How long a relay kept the request in hand, at most. */
   default int relayMillis() {
     return 0;
+  }
+
+  /** See {@link RowKeys}. */
+  default long rowKey() {
+    return RowKeys.NONE;
   }
 
   default boolean isOpen() {

@@ -100,12 +100,12 @@ final class Answers {
   private void acknowledgeDuplicate(Arrival copy) {
     context.mark("intake.duplicate");
     Lane lane = context.lanes().get(copy.lane);
-    long next = lane == null ? 0 : lane.nextSequence(copy.producer);
+    long next = lane == null ? 0 : lane.nextSequence(lane.rowOf(copy));
     long took = context.nanos() - copy.arrivedAt;
     if (copy.isNumbered()) {
       numbered.answerDuplicate(copy, it -> acks.add(copy.client, copy, took, it), copy::refuse);
     } else if (copy.sequence < next) {
-      acks.add(copy.client, copy, next - 1, lane.lastDigest(copy.producer), took, null);
+      acks.add(copy.client, copy, next - 1, lane.lastDigest(lane.rowOf(copy)), took, null);
     } else {
       onLost(copy, true); // The same entry has since forgotten the producer, or removed the lane.
     }

@@ -31,6 +31,7 @@ public class Append {
   public final int delayMillis;
   public Numbering numbering;
   public final int length;
+  public long rowKey = RowKeys.NONE;
 
   /** 0 unless it {@link #followsAnother}. */
   final int digestTerm;
@@ -69,6 +70,7 @@ public class Append {
   protected Append(Append before, byte[] run, ByteReader in) {
     topic = before.topic;
     producer = before.producer;
+    rowKey = before.rowKey;
     lane = before.lane;
     sequence = before.sequence + 1;
     floor = before.floor;

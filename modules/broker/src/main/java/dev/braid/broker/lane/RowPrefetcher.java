@@ -44,7 +44,7 @@ final class RowPrefetcher implements Batch.Visitor {
   @Override
   public void onAppend(Batch.Sequenced append, int at, int length) {
     Lane lane = lanes.get(append.lane);
-    long producer = Records.producer(frame, at);
+    long producer = append.rowKey == RowKeys.NONE ? Records.producer(frame, at) : append.rowKey;
     if (lane != null && (count == 0 || producer != producers[count - 1])) {
       tables[count] = lane.sequences();
       producers[count] = producer;

@@ -3,6 +3,7 @@ package dev.braid.broker.node;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.FrameCounts;
 import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.lane.RowKeys;
 import dev.braid.broker.relay.Relays;
 import dev.braid.broker.relay.Tunnel;
 import dev.braid.protocol.codec.ByteSlice;
@@ -35,6 +36,7 @@ final class ClientSession implements Session.Stage, Client {
 
   private long receivingUntil = Long.MIN_VALUE;
   private long lastSplit;
+  private long rowKey = RowKeys.NONE;
 
   /** They wait for the next answer, and share its packet. */
   private List<Reply> news = List.of();
@@ -49,6 +51,15 @@ final class ClientSession implements Session.Stage, Client {
 
   long id() {
     return session.id;
+  }
+
+  void onProof(String secret) {
+    rowKey = RowKeys.of(secret);
+  }
+
+  @Override
+  public long rowKey() {
+    return rowKey;
   }
 
   String principal() {

@@ -81,7 +81,7 @@ public final class RelayReceiver {
   }
 
   private void handle(Relayed.FromClient request) {
-    Client client = new RelayedClient(request.client(), request.format());
+    Client client = new RelayedClient(request.client(), request.format(), request.rowKey());
     try {
       handler.accept(client, Request.CODEC.decode(request.frame(), request.format()));
     } catch (MalformedException e) {
@@ -128,8 +128,10 @@ public final class RelayReceiver {
   private final class RelayedClient implements Client {
     private final long id;
     private final int format;
+    private final long rowKey;
 
-    RelayedClient(long id, int format) {
+    RelayedClient(long id, int format, long rowKey) {
+      this.rowKey = rowKey;
       this.format = FrameCodec.requireSpoken(format);
       this.id = id;
     }
@@ -137,6 +139,11 @@ public final class RelayReceiver {
     @Override
     public void send(Reply reply) {
       add(new ToClient(id, Reply.CODEC.encode(reply, format)));
+    }
+
+    @Override
+    public long rowKey() {
+      return rowKey;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.braid.broker.relay;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.RowKeys;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.NodeInfo;
@@ -69,7 +70,12 @@ public final class Relays {
 
   /** The answers will go to {@code replies}, until the client is forgotten. */
   public void pass(
-      long client, String principal, int format, Consumer<byte[]> replies, Request.Relay relay) {
+      long client,
+      String principal,
+      long rowKey,
+      int format,
+      Consumer<byte[]> replies,
+      Request.Relay relay) {
     if (relay.request().length() > Limits.REQUEST_BYTES - WRAPPING_BYTES) {
       throw new MalformedException("a request is too large to relay");
     }
@@ -78,7 +84,8 @@ public final class Relays {
       return;
     } else if (!sender.isBackedUp()) {
       onRequestOf(client, format, replies);
-      sender.send(new PeerMessage.Relayed.FromClient(client, format, relay.request()));
+      long told = node.format().get() >= RowKeys.FORMAT ? rowKey : RowKeys.UNKNOWN;
+      sender.send(new PeerMessage.Relayed.FromClient(client, format, relay.request(), told));
     } else if (Request.CODEC.decode(relay.request()) instanceof Request.Appends appends) {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");

@@ -18,6 +18,7 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Calls;
 import dev.braid.sim.check.History;
@@ -214,9 +215,17 @@ public final class SimCluster {
 
   /** Returns at once. Its clock is up to an hour off. */
   public SimProducer startProducer(String topic, ProducerOptions options) {
+    return startProducer(topic, options, "");
+  }
+
+  /** The same. It proves its ID by the secret, unless that is empty. */
+  public SimProducer startProducer(String topic, ProducerOptions options, String secret) {
     Machine machine = client("p" + clients.size());
     machine.skewWallClock(world.dice().between(-3_600_000L, 3_600_000L));
-    return startProducer(machine, topic, options);
+    Contact contact =
+        secret.isEmpty() ? newContact() : newContact().withProof(new Request.Prove(secret));
+    producers.add(new SimProducer(machine, contact, history, topic, options));
+    return producers.getLast();
   }
 
   /** On one of {@link #client}'s machines. */

@@ -48,7 +48,13 @@ final class Shoppers {
   }
 
   private SimProducer newProducer() {
-    return cluster.startProducer(Orders.TOPIC, drawOptions());
+    return start(drawOptions());
+  }
+
+  /** Two in three have a secret, which changes how their logs remember them. */
+  private SimProducer start(ProducerOptions options) {
+    int count = cluster.clients().size();
+    return cluster.startProducer(Orders.TOPIC, options, count % 3 == 0 ? "" : "secret" + count);
   }
 
   private ProducerOptions drawOptions() {
@@ -60,8 +66,7 @@ final class Shoppers {
   /** It is there besides the others, since only its last outcome for each message is judged. */
   private SimProducer newResender() {
     Duration deadline = Duration.ofMillis(dice.scale(100, 3_000));
-    SimProducer producer =
-        cluster.startProducer(Orders.TOPIC, ProducerOptions.DEFAULT.withDeadline(deadline));
+    SimProducer producer = start(ProducerOptions.DEFAULT.withDeadline(deadline));
     producer.resendFor(10 * SECOND);
     return producer;
   }
