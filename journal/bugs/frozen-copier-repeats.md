@@ -29,4 +29,4 @@ No format changes. One call for each new lane, and at a standby one more write, 
 
 ## Test
 
-`TrackerIT.batchesThatWakeAfterTheirLaneIsForgottenStoreNothing`, `ArchiveModelTest.aFirstBatchThatComesAfterItsLaneIsForgottenAddsNothing`, and [its script](../../testing/repro/suspects/frozen-copier-repeats).
+`TrackerIT.batchesThatWakeAfterTheirLaneIsForgottenStoreNothing`, `ArchiveModelTest.aFirstBatchThatComesAfterItsLaneIsForgottenAddsNothing`. [Its script](../../testing/repro/suspects/frozen-copier-repeats) passes, but did so in one run on a5a6928b too.
