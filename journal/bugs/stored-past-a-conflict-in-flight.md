@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Class: Wrong answers
-- Found by: a model, by reading
+- Found by: a model, by reading; and a tester (a model), on real processes
 
 ## How it showed
 
@@ -22,4 +22,4 @@ Three counters for each queued append. If the loser's number never reaches the l
 
 ## Test
 
-`DisagreeingCopiesTest.nothingIsStoredPastAConflictWithASendThatIsStillInFlight`.
+`DisagreeingCopiesTest.nothingIsStoredPastAConflictWithASendThatIsStillInFlight`, and [its script](../../testing/repro/gateways/stored-past-a-conflict-in-flight).

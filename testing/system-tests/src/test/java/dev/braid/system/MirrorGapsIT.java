@@ -14,6 +14,7 @@ import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
@@ -150,6 +151,57 @@ class MirrorGapsIT {
               List.of(new StandbyWrite.Followed(lane, 1)));
           assertThat(laneAt(west).extent().start()).isPositive();
         });
+  }
+
+  @Test
+  void aStandbyThatHasGoneBackGetsNoChildOfWhatItLost() throws Exception {
+    east.admin.alterTopic("pay", TopicSettings.DEFAULT.withSplitting(false));
+    LocalNode node = west.processes.nodes().getFirst();
+    Process copier = startCopier();
+    try {
+      Wait.until(() -> assertThat(folder.resolve("copier")).content().contains("mirroring pay"));
+      node.stop();
+      copy(node.data(), folder.resolve("backup"));
+      west.processes.start();
+      send();
+      east.admin.splitLane(laneAt(east).id(), 2);
+      Wait.until(
+          () -> {
+            Snapshot now = east.snapshot();
+            assertThat(GroupLag.totals(now, now.topics("pay")))
+                .allMatch(it -> it.lagMessages() + it.unansweredLanes() == 0);
+          });
+      node.kill();
+      send();
+      node.wipe();
+      copy(folder.resolve("backup"), node.data());
+      west.processes.start();
+
+      assertEnds(copier, "the standby has gone back");
+      String standby = west.admin.cluster().topics().getFirst().name();
+      assertThat(new LiveLanes(west.admin, standby, Query.ALL).parentsFirst())
+          .allMatch(it -> it.extent().end() == 0);
+    } finally {
+      copier.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
+  void aGroupThatIsOvertakenAtTheSourceFreesTheStandbyAndKeepsItsLimit() throws IOException {
+    east.admin.ensureGroup("pay", "audit", GroupSettings.DEFAULT);
+    east.admin.limitGroup("pay", "audit", Optional.of(Duration.ofSeconds(1)));
+    Process copier = startCopier();
+    try {
+      Wait.until(() -> assertThat(west.admin.cluster().groups()).isNotEmpty());
+      send();
+      awaitExpiry(west);
+      Wait.until(
+          () ->
+              assertThat(west.admin.cluster().groups().getFirst().hold())
+                  .isEqualTo(new RetentionHold(1_000, true)));
+    } finally {
+      copier.destroyForcibly().onExit().join();
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.braid.archive.write.Tails;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.Offsets;
+import dev.braid.history.Span;
 import dev.braid.protocol.model.LaneState;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
@@ -29,6 +30,7 @@ final class RollbackCheck {
   /** A fingerprint of this lane, which no topic has, says that a rollback has been found. */
   private static final long FOUND = 0;
 
+  private final SiteTopic original;
   private final Admin source;
   private final StandbyWriter writer;
   private Tails tails = new Tails();
@@ -40,6 +42,7 @@ final class RollbackCheck {
   private long copiedAt = System.nanoTime();
 
   RollbackCheck(Pairing pairing) {
+    this.original = pairing.source();
     this.source = pairing.source().admin();
     this.writer = new StandbyWriter(pairing.standby());
   }
@@ -54,6 +57,21 @@ final class RollbackCheck {
       if (original != null && original.end() < row.offset()) {
         throw failure();
       }
+    }
+  }
+
+  /**
+   * Throws if the standby lacks what its copiers had committed. The source's survey must be the
+   * earlier. See journal/bugs/standby-goes-back.md.
+   */
+  static void requireCopied(List<Span> committed, Survey copies) {
+    List<Span> lacking = copies.copied().ahead(committed);
+    if (!lacking.isEmpty()) {
+      throw copies.silent().isEmpty()
+          ? new IllegalStateException(
+              "the standby has gone back, and lacks " + lacking.getFirst() + ": replace it")
+          : new BraidException(
+              new Problem(Problem.Code.UNAVAILABLE, "a log of the standby does not answer"));
     }
   }
 
@@ -81,8 +99,19 @@ final class RollbackCheck {
 
   private Permit permitFor(List<SlicePages> batch) {
     Permit permit = Permit.fresh();
-    writer.copy(permit.issueFor(batch));
-    LateBatches.refuse(source, batch);
+    List<SlicePages> issued = permit.issueFor(batch);
+    if (!issued.isEmpty()) {
+      writer.copy(issued);
+      LateBatches.refuse(source, batch);
+      // A standby sees a gap only within a lane, so a child's parents are checked here.
+      List<Range> ranges = issued.stream().map(SlicePages::range).toList();
+      var now = new SiteTopic(source, source.cachedCluster(), original.topic());
+      List<Span> committed =
+          Survey.of(now).passedBy(batch.getFirst().group()).stream()
+              .filter(it -> ranges.stream().anyMatch(it.range()::overlaps))
+              .toList();
+      requireCopied(committed, writer.surveyAnew(ranges));
+    }
     return permit;
   }
 

@@ -4,6 +4,7 @@ import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,8 +58,12 @@ final class Settings {
     if (own.passesStuck() != group.passesStuck()) {
       changes.add(() -> admin.passStuck(topic, name, group.passesStuck()));
     }
-    if (own.hold().maxLagMillis() != group.hold().maxLagMillis()) {
-      Duration limit = Duration.ofMillis(group.hold().maxLagMillis());
+    long lagMillis =
+        group.isOvertaken() && !own.isOvertaken()
+            ? RetentionHold.AT_ONCE_MILLIS
+            : group.hold().maxLagMillis();
+    if (own.hold().maxLagMillis() != lagMillis) {
+      Duration limit = Duration.ofMillis(lagMillis);
       changes.add(() -> admin.limitGroup(topic, name, Optional.of(limit)));
     }
     Optional<Integer> attempts = own.deadLetters().map(DeadLetterPolicy::attempts);

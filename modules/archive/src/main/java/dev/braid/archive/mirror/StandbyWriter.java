@@ -4,6 +4,7 @@ import dev.braid.archive.restore.Calls;
 import dev.braid.client.BraidException;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Page;
@@ -81,6 +82,15 @@ final class StandbyWriter {
           new BraidException(
               new Problem(Problem.Code.UNAVAILABLE, "a log of the standby does not answer")));
     }
+  }
+
+  /** The same, with any logs that the standby has gained. */
+  Survey surveyAnew(List<Range> ranges) {
+    ClusterView cached = standby.admin().cachedCluster();
+    if (cached.logs().size() > standby.view().logs().size()) {
+      standby = standby.unchanged();
+    }
+    return survey(ranges);
   }
 
   private void prepareRetry(long began, BraidException failure) {

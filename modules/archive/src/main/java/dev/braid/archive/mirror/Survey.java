@@ -105,6 +105,12 @@ record Survey(
     return offsets;
   }
 
+  List<Span> passedBy(int group) {
+    return progressOf(group).rows().stream()
+        .map(it -> new Span(it.lane(), it.range(), 0, it.offset()))
+        .toList();
+  }
+
   /** Of a standby: how far it has each of its source's lanes. */
   Offsets copied() {
     Offsets offsets = new Offsets();

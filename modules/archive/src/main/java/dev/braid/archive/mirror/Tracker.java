@@ -1,6 +1,7 @@
 package dev.braid.archive.mirror;
 
 import dev.braid.archive.write.Fingerprint;
+import dev.braid.history.Span;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneState;
@@ -39,10 +40,14 @@ final class Tracker {
   private final Samples samples = new Samples();
   private final OwedSearch search;
   private final Retained retained;
+  private final int copiers;
   private final LongSupplier nanos;
   private SiteTopic source;
   private SiteTopic standby;
   private long rounds;
+
+  /** By the copiers, as of the last round. */
+  private List<Span> committed = List.of();
 
   /** How many rounds in a row have had each. */
   private Map<Placement.Doubt, Integer> doubts = Map.of();
@@ -60,6 +65,7 @@ final class Tracker {
 
   Tracker(Pairing pairing, LongSupplier nanos) {
     this.nanos = nanos;
+    copiers = pairing.copiers().id();
     source = pairing.source();
     standby = pairing.standby();
     search = new OwedSearch(source.admin(), standby.admin());
@@ -78,6 +84,12 @@ final class Tracker {
     Survey first = Survey.of(source);
     source = source.refreshed();
     RollbackCheck.requireNoneShown(copies, first);
+    if (copies.silent().isEmpty()
+        && copies.lanes().values().stream().allMatch(LaneState::isStandby)) {
+      RollbackCheck.requireCopied(
+          committed.stream().filter(it -> first.lanes().containsKey(it.lane())).toList(), copies);
+    }
+    committed = first.passedBy(copiers);
     boolean parks = source.groups().stream().anyMatch(it -> it.deadLetters().isPresent());
     Survey second = parks ? Survey.of(source) : first;
 

@@ -146,6 +146,7 @@ final class ReadBacks {
     final ArrayDeque<NumberScan> scans = new ArrayDeque<>();
 
     final boolean hasEveryAncestor;
+    final boolean beganElsewhere;
 
     // The last record that it could not answer for.
     long number;
@@ -159,6 +160,7 @@ final class ReadBacks {
     Search(Key key, LaneInfo lane, Append first) {
       this.key = key;
       this.lowest = first.counter();
+      this.beganElsewhere = context.lanes().namedProducers().beganElsewhere(first);
       this.wasCovered = context.lanes().namedProducers().coverage(lane.topic(), key.producer);
       Lineage lineage = context.metadata().lineage();
       Map<Long, LaneInfo> lanes = new TreeMap<>();
@@ -192,7 +194,8 @@ final class ReadBacks {
       searches.addLast(this);
       long asked = append.counter();
       long fingerprint = Records.id(append.bytes(), append.recordAt(), append.length).fingerprint();
-      Set<Comparison> found = EnumSet.of(hasEveryAncestor ? Comparison.ABSENT : Comparison.UNKNOWN);
+      Set<Comparison> found =
+          EnumSet.of(hasEveryAncestor && !beganElsewhere ? Comparison.ABSENT : Comparison.UNKNOWN);
       scansOf(append.position).forEach(it -> found.add(it.compare(asked, fingerprint, rises)));
       hasAnswered =
           found.contains(Comparison.SAME)

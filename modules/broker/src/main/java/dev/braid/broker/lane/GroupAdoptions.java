@@ -14,6 +14,7 @@ import java.util.TreeMap;
  */
 final class GroupAdoptions {
   private static final Codec<Image> IMAGE = Codec.of(Image.class);
+  private static final int FORMAT_OF_PROMOTIONS = 5;
 
   private record Adoption(int group, long uptimeMillis) {}
 
@@ -37,10 +38,16 @@ final class GroupAdoptions {
                 uptimes.keySet().stream().map(it -> new Adoption(it, uptimeOf(it))).toList()));
   }
 
-  /** Groups with IDs up to {@code knownId} were adopted earlier. */
-  void adopt(List<GroupInfo> groups, int knownId, long uptimeMillis) {
+  /** A standby's groups begin to work only when it is promoted. */
+  void adopt(Command.Adopt before, Command.Adopt now, int format, long uptimeMillis) {
     Map<Integer, Long> next = new TreeMap<>();
-    groups.forEach(it -> next.put(it.id(), it.id() > knownId ? uptimeMillis : uptimeOf(it.id())));
+    for (GroupInfo it : now.groups()) {
+      boolean promoted =
+          format >= FORMAT_OF_PROMOTIONS
+              && before.isStandby(it.topic())
+              && !now.isStandby(it.topic());
+      next.put(it.id(), it.id() > before.lastId() || promoted ? uptimeMillis : uptimeOf(it.id()));
+    }
     uptimes = next;
   }
 

@@ -1,7 +1,9 @@
 package dev.braid.broker.lane;
 
 import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.LaneState;
 import dev.braid.protocol.model.LogState;
@@ -188,7 +190,15 @@ public final class StandbyLanes {
 
   /** Without a mirror's rows, since another site's lanes have the same IDs. */
   public static byte[] ofNamedProducers(WatermarkTable.Page page) {
-    return new WatermarkTable().newsIn(page, owner -> owner != OWNER);
+    ByteWriter out = new ByteWriter();
+    for (ByteReader in = new ByteReader(page.rows()); in.remaining() > 0; ) {
+      long producer = in.int64();
+      Watermarks row = Watermarks.read(in, 0);
+      if (row.owner() != OWNER) {
+        row.abroad().write(out.int64(producer), Range.ALL, 0);
+      }
+    }
+    return out.finish();
   }
 
   /**

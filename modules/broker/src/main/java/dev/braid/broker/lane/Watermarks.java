@@ -37,6 +37,9 @@ record Watermarks(
 
   private static final int MARK_BYTES = 48;
 
+  /** A first that is below every number, so that each merge keeps it. */
+  private static final long ELSEWHERE = -1;
+
   /**
    * Every record up to {@code last} is stored, of those from position {@code start} to {@code end}.
    *
@@ -63,6 +66,15 @@ record Watermarks(
         position + 1,
         nowMillis + append.memoryMillis(),
         List.of(mark));
+  }
+
+  /** As they are true of another site, whose lanes may never have had the oldest records. */
+  Watermarks abroad() {
+    return new Watermarks(owner, floor, ELSEWHERE, 0, start, end, expiresAtMillis, marks);
+  }
+
+  boolean beganElsewhere() {
+    return first == ELSEWHERE;
   }
 
   int heapBytes() {

@@ -7,6 +7,7 @@ import dev.braid.broker.lane.Run;
 import dev.braid.broker.lead.Arrears;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -39,6 +41,9 @@ final class LaggingGroups {
   /** What the last review found, and in how many reviews in a row. */
   private Map<Change, Integer> findings = Map.of();
 
+  /** By group, in the log's uptime. Its limit counts from then. */
+  private final Map<Integer, Long> excusedAt = new HashMap<>();
+
   private long reviewedAt;
 
   LaggingGroups(
@@ -57,8 +62,16 @@ final class LaggingGroups {
     findings = new LinkedHashMap<>();
     long now = context.clock().now().uptimeMillis();
     waits.beginReview(now);
+    excusedAt
+        .keySet()
+        .retainAll(
+            context.lanes().catalog().groups().stream()
+                .map(GroupInfo::id)
+                .collect(Collectors.toSet()));
     for (GroupInfo group : context.lanes().catalog().groups()) {
-      if (group.hold().isLimited() && isOverLimit(group, now)) {
+      if (isExcused(group)) {
+        excusedAt.put(group.id(), now);
+      } else if (group.hold().isLimited() && isOverLimit(group, now)) {
         Change finding =
             new Change.GroupOverLimit(
                 context.log(),
@@ -69,6 +82,14 @@ final class LaggingGroups {
         context.proposals().want();
       }
     }
+  }
+
+  /**
+   * A standby's group is held back by what counts for nothing at its source, as a parked sub-key.
+   */
+  private boolean isExcused(GroupInfo group) {
+    return context.lanes().catalog().isStandby(group.topic())
+        && group.hold().maxLagMillis() != RetentionHold.AT_ONCE_MILLIS;
   }
 
   private boolean isReviewConfirmed() {
@@ -98,7 +119,10 @@ final class LaggingGroups {
       long storedAt =
           Math.min(owed.heldUptimeMillis(), run.map(Run.Summary::lastUptimeMillis).orElse(now));
       long dueAt = waits.discount(lane.id(), group.id(), owed.isWaiting(), storedAt);
-      if (lanes.adoptedUptimeMillis(group.id()) >= owedBefore) {
+      if (Math.max(
+              lanes.adoptedUptimeMillis(group.id()),
+              excusedAt.getOrDefault(group.id(), Long.MIN_VALUE))
+          >= owedBefore) {
         continue;
       } else if (owed.cause() == Arrears.Cause.FAILING_REPLAY) {
         isOver |= expiry.isDoomed(lane) && lane.sealedUptimeMillis() < owedBefore;

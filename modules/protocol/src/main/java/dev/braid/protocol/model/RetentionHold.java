@@ -14,6 +14,12 @@ package dev.braid.protocol.model;
 public record RetentionHold(long maxLagMillis, boolean overtaken) {
   public static final RetentionHold UNLIMITED = new RetentionHold(Long.MAX_VALUE, false);
 
+  /**
+   * The only limit that a standby enforces. A mirror sets it while a group has been overtaken at
+   * the source, and not yet there.
+   */
+  public static final long AT_ONCE_MILLIS = 1;
+
   public boolean isLimited() {
     return maxLagMillis != UNLIMITED.maxLagMillis;
   }

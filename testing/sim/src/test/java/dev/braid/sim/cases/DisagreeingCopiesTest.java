@@ -9,8 +9,12 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.NumberOutcome;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimAdmin;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -82,6 +86,31 @@ class DisagreeingCopiesTest {
     replay.isReplaying = true;
     List<Object> answers = replay.sendRows(0, rows + 20);
     assertThat(answers).as(replay.complaint + "").allMatch(it -> it instanceof NumberOutcome);
+  }
+
+  @Test
+  void rowsThatExpiredBeforeAMirrorBeganAreNoConflictAfterASwitch() {
+    start(3, 1, BY_HAND);
+    copy().sendRows(0, 20);
+    LaneInfo east = admin.openLanes(TOPIC).getFirst();
+    var export = new Operation.ExportNumbers(east.id(), east.topic(), 0);
+    byte[] numbers = admin.call(export, Result.Numbers.class).rows();
+    admin.call(new Operation.DeleteTopic(TOPIC), Result.Done.class);
+    String standby = TopicRole.STANDBY.nameOf(TOPIC, 1);
+    admin.createTopic(standby, 1, BY_HAND);
+    cluster.world().runFor(2 * SECOND);
+    LaneInfo west = admin.openLanes(standby).getFirst();
+    var write = new StandbyWrite.Numbers(west.id(), numbers);
+    admin.call(
+        new Operation.WriteStandby(west.id(), standby, List.of(write)), Result.Written.class);
+    admin.call(
+        new Operation.SetRole(standby, west.topic(), TopicRole.PRIMARY, 0), Result.Done.class);
+    admin.split(west.id(), 3);
+
+    assertThat(copy().sendRows(5, 6)).containsExactly(SendException.Outcome.UNKNOWN);
+    NamedCopy replay = copy();
+    replay.isReplaying = true;
+    assertThat(replay.sendRows(0, 19)).containsOnly(NumberOutcome.PRESUMED_DUPLICATE);
   }
 
   /** So no log can know whether another has had a number: see number-reused-across-logs. */

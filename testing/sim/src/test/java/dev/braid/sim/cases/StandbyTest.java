@@ -16,6 +16,7 @@ import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicRole;
@@ -159,10 +160,28 @@ class StandbyTest {
   }
 
   @Test
+  void aLimitCountsOnlyFromThePromotion() {
+    shop.admin.createTopic(STANDBY, 1, TopicSettings.DEFAULT.withRetention(Duration.ofSeconds(20)));
+    shop.admin.call(new Operation.FollowGroup(STANDBY, "fraud", 7, true, false));
+    shop.admin.call(new Operation.LimitGroup(STANDBY, "fraud", 60_000));
+    copy(0, 10);
+    shop.run(120);
+    write(new StandbyWrite.Followed(lane().id(), 10));
+    shop.run(30);
+    setRole(STANDBY, TopicRole.PRIMARY);
+    shop.cluster.nodes().forEach(it -> it.machine().kill());
+    shop.cluster.nodes().forEach(it -> it.start());
+    shop.run(40);
+    assertThat(shop.admin.view().groups()).noneMatch(GroupInfo::isOvertaken);
+    shop.run(60);
+    assertThat(shop.admin.view().groups()).anyMatch(GroupInfo::isOvertaken);
+  }
+
+  @Test
   void aGroupIsOvertakenOnlyWhileAMirrorFollowsIt() {
     shop.admin.createTopic(STANDBY, 1, TopicSettings.DEFAULT.withRetention(Duration.ofSeconds(20)));
     shop.admin.call(new Operation.FollowGroup(STANDBY, "fraud", 7, true, false));
-    shop.admin.call(new Operation.LimitGroup(STANDBY, "fraud", 20_000));
+    shop.admin.call(new Operation.LimitGroup(STANDBY, "fraud", RetentionHold.AT_ONCE_MILLIS));
     copy(0, 10);
     write(new StandbyWrite.Followed(lane().id(), 10));
     shop.run(90);
