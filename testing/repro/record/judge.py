@@ -42,7 +42,8 @@ def read(folder):
             if text[0] == "{":
                 it = json.loads(text)
                 if "braid.dead-letter.id" in it["headers"]:
-                    rows["letters"].append(it["id"].split("-")[:2])
+                    producer, number = it["id"].split("-")[:2]  # The producer's high bits change with the log's leader.
+                    rows["letters"].append([f"{producer[-7:]} {it['key']} {it['sub_key']}", number])
                 lines.append([int(it["value"].split(":")[0]), it["headers"].get("braid.dead-letter.id", it["id"]), it["lane"], it["offset"], it["log_time"]])
             else:
                 kind, *fields = text[:-1].split("\t")
