@@ -8,6 +8,7 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | groups | A passed sub-key is not listed while its child's log is down. Children may overtake a passed parent for 100 ms after an outage, or 2 s if they are cut off |
 | stamps | An offset that is over 256 leaders old is believed |
 | producers | If a relay loses a conflicting append and not the next, that one may be stored. An honest replay may be called skipped if its lane's parents have been retired: 20 random lineages did not show it |
+| producers | With three clusters of `record/mix.py` on four cores, two runs ended with named sends that had no answer. In one, 136 sends failed for good as unknown, past a producer window of 20 s |
 | copies | An older relaxed group that is named like a mirror's is left behind by a switch, which names it |
 | reads | Each read at a lane's end commits an entry, which may use up a full disk's reserve |
 | nodes | Once, with `node/directory` unopenable on all five nodes, one ignored the controller's node as newer |

@@ -22,6 +22,8 @@ A new leader used to count again, so each failover cost two more workers. A lead
 
 **Still open:** a group of one or two workers that each make one call at a time stops until a third starts. **No fix is possible** while a call cannot be stopped, and a handler is promised no more calls at once than it asked for. A lone worker then has no call left. With two, a message that hangs every handler and a worker that hangs on any message look the same until the second worker has tried it, and the guarantees promise that a hung worker's messages go to another.
 
+**Tried, and undone:** never giving a hung message to the last working worker. The marked test then passes, and `HandlerCallsTest.aCallThatTimesOutLosesItsSlice` fails: a sound order waits for as long as one of two workers is hung. That only trades one stop for another, and breaks a promise.
+
 That news is not committed, so a log counts again if all its replicas restart together. And a worker that is hung on several messages of a log is remembered for the last. A new leader is not told of a message that is [hidden behind a failure](hung-behind-a-failure.md) in a lane with 32 isolated slices, and finding that message afterwards takes one more worker.
 
 ## Cost

@@ -20,14 +20,15 @@ A node reads its clients for half a millisecond of each turn, and then runs its 
 | 113 | 11,212 | 2.8 s | 1.1 s |
 | 402 | 31,281 | 2.8 s | 0.8 s |
 
-So the workers were not silent. A lapsed slice could also go back to the same worker, under a new grant that knew nothing of the old one's calls.
+So the workers were not silent. A lapsed slice could also [go back to the same worker](worker-overlaps-with-itself.md).
 
 ## Fix
 
 A worker's silence is measured by `Lateness`, a clock that slows down while the node's loop stalls or its clients' sockets wait. Up to a wait of 250 ms it runs at full speed, and beyond that each whole wait counts as 250 ms.
 Leases, the wait of a group that was sought or created again, and the forgetting of workers all go by it. Stopping the clock altogether was rejected: a node that stayed overloaded would never free a dead worker's slices.
 
-A worker puts off a message while another of its slices has that position in a call (`Overlaps`). Other sub-keys go on. The simulator's judge no longer excuses a worker for overlapping with itself, unless the call has timed out.
+The three traced runs were made once before the fix and once after. Before, over 43,000 leases of workers that were still running ran out, and a sub-key was in two calls twice in 577,256 deliveries. After, no lease ran out on an open connection, and there was no overlap in 403,711.
+Those clusters were still too short of CPU to stay healthy.
 
 A worker whose own process gets no CPU for 2 s has still failed. Time that a status spends in a node's other threads, or in the node that tunnels it, is not measured.
 
