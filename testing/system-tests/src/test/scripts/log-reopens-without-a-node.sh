@@ -13,8 +13,9 @@ export JAVA_OPTS='-Xmx600m -XX:TieredStopAtLevel=1'
 broken() { say "BROKEN: $1" && exit 1; }
 
 for n in 1 2 3 4; do start $n --format 4; done
+# A topic's lanes go to the logs that have formed, and only log 1 is sure to reopen.
+healthy 60 || give_up "no cluster"
 ask topic create payments --lanes 8 --splitting off --timeout 60s >/dev/null || give_up "no topic"
-healthy || give_up "no cluster"
 stop 3 KILL
 mkdir "$work/old"
 for n in 1 2; do kill -STOP "${pid[n]}" && cp -a "$work/$n" "$work/old" && kill -CONT "${pid[n]}"; done

@@ -185,7 +185,9 @@ public final class SystemScenario implements Target {
     cluster.awaitWhole();
     requireRetained(List.of(orders.retention(), operator.refunds().retention()));
     new Copies(cluster).requireOnEveryVoter();
-    Promise.COPIED.require(!cluster.marks().containsKey("node.replica_set_aside"), () -> "a folder was set aside, though no log has lost two disks");
+    Promise.COPIED.require(
+        !cluster.marks().containsKey("node.replica_set_aside"),
+        () -> "a folder was set aside, though no log has lost two disks");
     return marks(operator, probes);
   }
 
