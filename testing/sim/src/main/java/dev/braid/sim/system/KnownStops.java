@@ -51,6 +51,7 @@ public final class KnownStops {
     if (logs.contains(Ids.CONTROLLER_LOG)) {
       // A log that has never had an election waits for the controller to found it afresh.
       logs.removeIf(log -> log != Ids.CONTROLLER_LOG && !hasHadAnElection(log));
+      logs.removeIf(log -> log != Ids.CONTROLLER_LOG && isNewAndAwaitsTheController(log));
       logs.removeIf(log -> log != Ids.CONTROLLER_LOG && lacksAnUninformedFounder(log));
       logs.removeIf(
           log -> running().stream().anyMatch(it -> restarts.awaitsTheController(it, log)));
@@ -131,6 +132,16 @@ public final class KnownStops {
   private static boolean isDraining(SimNode node) {
     return node.broker().view().nodes().stream()
         .anyMatch(it -> it.id() == node.id() && it.draining());
+  }
+
+  /** It formed after the controller stopped, which has therefore cleared none of its processes. */
+  private boolean isNewAndAwaitsTheController(int log) {
+    return running().stream()
+            .flatMap(node -> node.broker().view().log(log).stream())
+            .allMatch(it -> it.term() == 0)
+        && running().stream()
+            .flatMap(node -> node.broker().report().replicas().stream())
+            .anyMatch(it -> it.log() == log && it.detail().endsWith("hear from the controller"));
   }
 
   private boolean hasHadAnElection(int log) {
