@@ -12,6 +12,8 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | copies | An older relaxed group that is named like a mirror's is left behind by a switch, which names it |
 | reads | Each read at a lane's end commits an entry, which may use up a full disk's reserve |
 | nodes | Once, with `node/directory` unopenable on all five nodes, one ignored the controller's node as newer |
+| switches | On busy cores, `mirror switch --wait 12s` ran for 100 to 300 s, in `Tracker.settled`. Once, a worker was wrongly told that its group was deleted |
+| rollbacks | An incomplete final copy ends with 70, not 2. Once, a read just after "now has all its messages" lacked 17 copies |
 | upgrades | Once in five runs, the format was raised just after a node was killed. A heartbeat is believed for 2 s |
 
 These scripted tests pass on the default seed, and fail on a5a6928b with another `-Dbraid.seed`. So they may fail when any trace moves.

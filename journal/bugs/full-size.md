@@ -16,6 +16,15 @@ With dials in turns, no send failed, and the typical p99 was 99 ms. A write stil
 
 See [the collapse](../collapse.md), and [the later runs](../full-size-runs.md). With TLS, lateness set off dials, each of which is a handshake. The causes of [what is left](../full-size-runs.md#the-run-with-dials-in-turns) have not been traced.
 
+The simulator did not show the 44 s. With 96 nodes and relayed producers, the controller's zone lost power:
+
+| and then | longest write |
+| --- | ---: |
+| every answer to a client took 300 ms | 2.7 s |
+| every sync took 120, 200 or 300 ms | 3.8, 6.5 and 7.5 s |
+
+The two longest waits that were traced were mostly elections on the slow disks. Two leads remain. A producer's two questions a second go in turn to every late log, dead or only slow. And one that a new leader refuses before it is ready goes back to another replica, which may be the dead one; that cost 1.2 s.
+
 ## Fix
 
 Budgets ended the collapse. With TLS, the dials that producers can do without now [take turns](../full-size-runs.md#the-run-with-dials-in-turns), and slow leaders no longer draw crowds.

@@ -9,6 +9,7 @@ import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Problem;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -25,6 +27,7 @@ import java.util.stream.Stream;
 public final class LiveLanes {
   private static final int CONCURRENT_CALLS = 8;
   private static final int MOST_ROUNDS = 50;
+  private static final Duration FROZEN_PAUSE = Duration.ofMillis(100);
 
   /** One lane, as its leader described it. */
   public record Located(LaneInfo lane, LaneExtent extent) {
@@ -60,6 +63,9 @@ public final class LiveLanes {
       next = unsettled();
       if (next.isEmpty() && hasUnknownParent()) {
         next = admin.cluster().lanes().stream().filter(this::isNew).toList();
+      } else if (next.isEmpty() && !frozen().isEmpty()) {
+        LockSupport.parkNanos(FROZEN_PAUSE.toNanos());
+        next = frozen();
       }
     }
     if (!next.isEmpty() || !ownEveryPosition() || hasUnknownParent()) {
@@ -119,6 +125,16 @@ public final class LiveLanes {
         .filter(parent -> !asked.containsKey(parent))
         .distinct()
         .anyMatch(parent -> extentOf(parent).isPresent());
+  }
+
+  /** Their merge may have been decided, and its child have messages, before they hear of it. */
+  private List<LaneInfo> frozen() {
+    Set<Long> parents = parents();
+    return located.values().stream()
+        .filter(it -> it.extent.closed() && it.extent.children().isEmpty())
+        .filter(it -> !parents.contains(it.id()))
+        .map(Located::lane)
+        .toList();
   }
 
   private Set<Long> parents() {

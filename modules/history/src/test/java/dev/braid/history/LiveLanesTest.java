@@ -25,22 +25,34 @@ class LiveLanesTest {
   private static final ClusterView CURRENT =
       view(lane(2, 20, END, 0), lane(3, 0, 10, 1, 1L), lane(4, 10, 20, 1, 1L), MERGED);
 
+  private int frozenAnswers;
+
   @Test
   void anOldDirectoryHidesNoChildOfARetiredLane() {
-    assertThat(new LiveLanes(admin(CURRENT), "pay", Query.ALL).parentsFirst())
+    assertThat(new LiveLanes(admin(OLD, CURRENT), "pay", Query.ALL).parentsFirst())
         .extracting(LiveLanes.Located::id)
         .containsExactly(2L, 3L, 4L, 5L);
   }
 
   @Test
   void theReadFailsIfTheControllerStillLacksThem() {
-    assertThatThrownBy(() -> new LiveLanes(admin(OLD), "pay", Query.ALL))
+    assertThatThrownBy(() -> new LiveLanes(admin(OLD, OLD), "pay", Query.ALL))
         .hasMessageContaining("do not agree");
   }
 
+  @Test
+  void aFrozenLaneIsAskedAgainSinceItsChildMayBeOpenAlready() {
+    frozenAnswers = 2;
+    LaneInfo whole = lane(2, 0, END, 0);
+
+    assertThat(new LiveLanes(admin(view(whole), view(whole)), "pay", Query.ALL).parentsFirst())
+        .extracting(LiveLanes.Located::id)
+        .containsExactly(2L, 5L);
+  }
+
   /** It has no cached view, which may be of any age. */
-  private static Admin admin(ClusterView later) {
-    var next = new AtomicReference<>(OLD);
+  private Admin admin(ClusterView first, ClusterView later) {
+    var next = new AtomicReference<>(first);
     return (Admin)
         Proxy.newProxyInstance(
             Admin.class.getClassLoader(),
@@ -53,9 +65,11 @@ class LiveLanesTest {
                 });
   }
 
-  private static LaneExtent extentOf(long lane) {
+  private LaneExtent extentOf(long lane) {
     if (lane == 1) {
       throw new BraidException(new Problem(Problem.Code.OVERTAKEN, "retired"));
+    } else if (frozenAnswers-- > 0) {
+      return new LaneExtent(0, 0, 1, 1, 0, 0, true, List.of());
     }
     boolean sealed = lane != MERGED.id();
     return new LaneExtent(0, 0, 1, 1, 0, 0, sealed, sealed ? List.of(MERGED) : List.of());
