@@ -4,6 +4,7 @@ import contextlib
 import copy
 import logging
 import os
+import queue
 import random
 import re
 import socket
@@ -20,12 +21,21 @@ from ._types import BraidError
 log = logging.getLogger("braid")
 
 _TICK_SECONDS = 0.25
+_MOST_PROBES = 8
 _ADDRESS = re.compile(r"(\[[^\]]+\]|[\w.-]+):\d{1,5}")
 
 _Options = list[tuple[str, int | str]]
 
 # Each stream dials afresh, and does not wait out the backoff of an earlier failure.
 _OPTIONS: _Options = [("grpc.use_local_subchannel_pool", 1)]
+
+# gRPC's own threads send these, so a gateway hears a worker whose handler keeps the interpreter's lock.
+_PINGS: _Options = [("grpc.keepalive_time_ms", 400), ("grpc.http2.max_pings_without_data", 0)]
+
+# Each ping waits for the last one's answer. An old grpcio reads that only so often, while no Python thread can.
+os.environ.setdefault("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "200")
+
+_FORKS_FROM = (1, 80)
 
 # gRPC reports a connection that breaks under a stream in any of the last three ways.
 _RETRIABLE = {"UNAVAILABLE", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN"}
@@ -51,6 +61,29 @@ class Cluster:
             raise ValueError(f"there is no ca.crt in {self.credentials}")
 
 
+class _Forks:
+    """A child of a process that has a channel inherits gRPC's state, and in an old grpcio none of its threads."""
+
+    def __init__(self) -> None:
+        self.channels: set[grpc.Channel] = set()
+        self._inherited = False
+        if hasattr(os, "register_at_fork"):
+            os.register_at_fork(after_in_child=self._on_forked)
+
+    def _on_forked(self) -> None:
+        self._inherited = bool(self.channels)
+
+    def require_usable_grpc(self) -> None:
+        if self._inherited and tuple(map(int, grpc.__version__.split(".")[:2])) < _FORKS_FROM:
+            raise RuntimeError(
+                f"grpcio {grpc.__version__} does not work after the fork of a process that has a producer or a worker:"
+                " use grpcio 1.80 or later, or fork first, or start the child by 'spawn'"
+            )
+
+
+_forks = _Forks()
+
+
 class Stream(Protocol):
     """One call's own half. Each method is called on a different thread."""
 
@@ -60,6 +93,10 @@ class Stream(Protocol):
 
     def on_tick(self) -> None:
         """Abandons the call by raising a BraidError."""
+
+
+class SilenceError(BraidError):
+    """Why a client gives up a gateway that has not answered."""
 
 
 class _Address:
@@ -81,6 +118,12 @@ class _Address:
             return self._listed, _OPTIONS
         return known[turn % len(known)], [*_OPTIONS, ("grpc.ssl_target_name_override", self._host)]
 
+    def gateways(self, among: set[str] | None = None) -> int:
+        """How many it stands for, at the least: one gateway may have the name, and an address of each family."""
+        known = [it for it in self.resolved if among is None or it in among]
+        sixes = sum(it.startswith("[") for it in known)
+        return max(sixes, len(known) - sixes, among is None or self._listed in among)
+
     def _resolve(self) -> None:
         with contextlib.suppress(OSError, UnicodeError):
             hosts = (str(it[4][0]) for it in socket.getaddrinfo(self._host, None, type=socket.SOCK_STREAM))
@@ -96,10 +139,12 @@ class Gateways:
     """
 
     def __init__(self, cluster: Cluster) -> None:
+        _forks.require_usable_grpc()
         self._folder = cluster.credentials
         self._addresses = [_Address(it) for it in random.sample(cluster.addresses, len(cluster.addresses))]
         self._turn = 0
-        self._denials = 0
+        self._deniers: set[str] = set()
+        self._has_met_silence = False
         self.failures = 0
         """In a row. A stream that works sets it to 0."""
         self.trouble = "no gateway has answered"
@@ -111,18 +156,20 @@ class Gateways:
         """Another sequence, which skips so many of the gateways that this one would take next."""
         other = copy.copy(self)
         other._turn += turns
+        other._deniers = set()
         return other
 
     def run(self, method: str, stream: Stream) -> None:
         """Returns when the stream has ended. Raises a BraidError unless another gateway may do better."""
-        rounds, index = divmod(self._turn, len(self._addresses))
+        address, options = self._target(self._turn)
         self._turn += 1
-        address, options = self._addresses[index].target(rounds)
         try:
-            self._call(address, options, method, stream)
+            self._call(address, options + _PINGS if method == "Consume" else options, method, stream)
         except BraidError as e:
-            self._denials = (self._denials if self.failures else 0) + (e.code in _DENIALS)
-            if e.code not in _RETRIABLE | _DENIALS or self._denials >= min(_DENIALS_TO_BELIEVE, self.count()):
+            if not self.failures:
+                self._deniers, self._has_met_silence = set(), False
+            self._has_met_silence |= isinstance(e, SilenceError)
+            if self._believes_denial(address) if e.code in _DENIALS else e.code not in _RETRIABLE:
                 raise
             self.failures += 1
             self.trouble = f"{address}: {e}"
@@ -132,11 +179,39 @@ class Gateways:
     def back_off(self) -> None:
         """No wait after the first failure, since the next gateway is probably well."""
         time.sleep(random.uniform(0, min(1, 0.05 * max(0, self.failures - 1))))
+        if self._has_met_silence and 0 < self.failures < self.count() - 1:  # Later, a slow one must get its turn.
+            with contextlib.suppress(BraidError):
+                self._skip_to_first_that_answers()
+
+    def _target(self, turn: int) -> tuple[str, _Options]:
+        rounds, index = divmod(turn, len(self._addresses))
+        return self._addresses[index].target(rounds)
+
+    def _believes_denial(self, address: str) -> bool:
+        self._deniers.add(address)
+        wanted = min(_DENIALS_TO_BELIEVE, sum(it.gateways() for it in self._addresses))
+        return sum(it.gateways(self._deniers) for it in self._addresses) >= wanted
+
+    def _skip_to_first_that_answers(self) -> None:
+        """A whole zone may be silent. Each tick makes an empty call on one more gateway, and the rest stay open."""
+        tls, metadata = self._credentials()
+        ended: queue.SimpleQueue[grpc.Future] = queue.SimpleQueue()
+        turns = {}
+        with contextlib.ExitStack() as channels:
+            for turn in range(self._turn, self._turn + min(_MOST_PROBES, self.count() - 1)):
+                channel = channels.enter_context(_dial(*self._target(turn), tls))
+                call = channel.stream_stream("/braid.v1.Braid/Produce")(iter(()), metadata=metadata)
+                turns[call] = turn
+                call.add_done_callback(ended.put)
+                with contextlib.suppress(queue.Empty):
+                    if (first := ended.get(timeout=_TICK_SECONDS)).code() == grpc.StatusCode.OK:
+                        self._turn = turns[first]
+                        return
 
     def _call(self, address: str, options: _Options, method: str, stream: Stream) -> None:
         tls, metadata = self._credentials()
         errors: list[BaseException] = []
-        with grpc.secure_channel(address, tls, options) if tls else grpc.insecure_channel(address, options) as channel:
+        with _dial(address, options, tls) as channel:
             call = channel.stream_stream(f"/braid.v1.Braid/{method}")(stream.requests(), metadata=metadata)
 
             def read() -> None:
@@ -169,6 +244,17 @@ class Gateways:
         except (OSError, ValueError) as e:
             raise BraidError("UNAVAILABLE", f"cannot use the credentials in {self._folder}: {e}") from e
         return grpc.ssl_channel_credentials(authority, key, certificate), metadata
+
+
+@contextlib.contextmanager
+def _dial(address: str, options: _Options, tls: grpc.ChannelCredentials | None) -> Iterator[grpc.Channel]:
+    channel = grpc.secure_channel(address, tls, options) if tls else grpc.insecure_channel(address, options)
+    _forks.channels.add(channel)
+    try:
+        yield channel
+    finally:
+        channel.close()
+        _forks.channels.remove(channel)
 
 
 def _read(file: Path) -> bytes | None:

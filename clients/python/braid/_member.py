@@ -12,7 +12,7 @@ from traceback import format_exception_only
 from typing import Literal
 
 from . import braid_pb2 as wire
-from ._cluster import Cluster, ElapsedClock, Gateways, log
+from ._cluster import Cluster, ElapsedClock, Gateways, SilenceError, log
 from ._types import BraidError, Delivery, Message, PoisonMessageError
 
 _SILENCE_SECONDS = 2
@@ -148,10 +148,12 @@ class _Stream:
             raise BraidError("CANCELLED", "the worker was cancelled")
         now = time.monotonic()
         gap, self._ticked_at = now - self._ticked_at, now
+        if gap > _SILENCE_SECONDS / 2:  # The interpreter was blocked, so it has asked nothing and read nothing.
+            self._heard_at = max(self._heard_at, min(now, self._heard_at + gap) - _DOUBT_SECONDS)
         if gap > _SILENCE_SECONDS:
             log.warning("a worker's batches may come again: its interpreter was blocked for %.1f s", gap)
         if now - self._heard_at > _SILENCE_SECONDS:
-            raise BraidError("UNAVAILABLE", "the gateway is silent")
+            raise SilenceError("UNAVAILABLE", "the gateway is silent")
         self._vouch_if_needed()
         has_more_places = any(it not in self._member._running for it in self._hung)
         if self._member._stopping or has_more_places:
@@ -223,7 +225,7 @@ class _Vouch:
         if not self._is_needed():
             raise BraidError("ABORTED", "there is no call to vouch for")
         if time.monotonic() - self._heard_at > _SILENCE_SECONDS:
-            raise BraidError("UNAVAILABLE", "the gateway is silent")
+            raise SilenceError("UNAVAILABLE", "the gateway is silent")
         self._outbox.put(self._request)
 
     def close(self) -> None:

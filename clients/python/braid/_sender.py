@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from . import braid_pb2 as wire
-from ._cluster import Cluster, ElapsedClock, Gateways
+from ._cluster import Cluster, ElapsedClock, Gateways, SilenceError
 from ._types import BraidError, Message, NumberConflictError, Receipt, SendError, Status
 
 _SILENCE_SECONDS = 2
@@ -337,4 +337,4 @@ class _Stream:
         if oldest and now - max(self._progress_at, oldest.sent_at) > sender._silence:
             if self._stamp or sender._gateways.failures + 1 >= sender._gateways.count():  # The cluster may be slow.
                 sender._silence = min(2 * sender._silence, _MOST_SILENCE_SECONDS)
-            raise BraidError("UNAVAILABLE", "the gateway gives no receipts")
+            raise SilenceError("UNAVAILABLE", "the gateway gives no receipts")

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import ctypes
 import logging
+import multiprocessing
 import os
 import shutil
 import socket
@@ -125,6 +127,33 @@ class ClientTest(unittest.TestCase):
                     ids.append(producer.send(PAYMENT).result().id)
 
             self.assertEqual([it.id for it in read(self.topic, 2, before=block)], ids)
+
+    def test_a_handler_may_keep_the_interpreters_lock_for_longer_than_a_lease(self):
+        with Producer(CLUSTER, self.topic) as producer:
+            ids = [producer.send(PAYMENT).result().id]
+
+            def block(batch):
+                if len(ids) == 1:
+                    ctypes.PyDLL(None).sleep(5)
+                    ids.append(producer.send(PAYMENT).result().id)
+
+            self.assertEqual([it.id for it in read(self.topic, 2, before=block)], ids)
+
+    def test_a_forked_child_saves_its_message_or_is_told_why_it_cannot(self):
+        def send_or_be_refused():
+            try:
+                return bool(Producer(CLUSTER, self.topic).send(PAYMENT).result(20))
+            except RuntimeError as e:
+                return "after the fork" in str(e)
+
+        with Producer(CLUSTER, self.topic) as producer:
+            producer.send(PAYMENT).result()
+            child = multiprocessing.get_context("fork").Process(target=lambda: os._exit(not send_or_be_refused()))
+            child.start()
+            self.addCleanup(child.kill)
+            child.join(30)
+            self.assertEqual(child.exitcode, 0)
+            self.assertEqual(producer.send(PAYMENT).result().status, Status.STORED)
 
     def test_a_cancelled_error_from_a_handler_is_a_failure_like_any_other(self):
         attempts = []
@@ -270,6 +299,20 @@ class MistakesTest(unittest.TestCase):
         self.addCleanup(stale.stop, None)
         command("topic", "create", "python-denied")
         with mock.patch("random.sample", lambda it, _: it), Producer(both, "python-denied") as producer:
+            self.assertEqual(producer.send(PAYMENT).result().status, Status.STORED)
+
+        beside_a_dead_one = Cluster(f"{both.addresses[0]}, 127.0.0.2:{CLUSTER.addresses[0].split(':')[1]}")
+        sent = Producer(beside_a_dead_one, "python-denied", ProducerOptions(deadline=2)).send(PAYMENT)
+        self.assertEqual(sent.exception().code, "DEADLINE_EXCEEDED")
+
+    def test_silent_gateways_are_not_waited_for_one_by_one(self):
+        silent = [socket.create_server(("127.0.0.1", 0)) for _ in range(5)]
+        self.addCleanup(lambda: [it.close() for it in silent])
+        listed = [f"127.0.0.1:{it.getsockname()[1]}" for it in silent] + list(CLUSTER.addresses) * 4
+        command("topic", "create", "python-silent")
+        with mock.patch("random.sample", lambda it, _: it):
+            producer = Producer(Cluster(",".join(listed)), "python-silent", ProducerOptions(deadline=10))
+        with producer:
             self.assertEqual(producer.send(PAYMENT).result().status, Status.STORED)
 
     def test_every_address_of_a_name_is_tried(self):

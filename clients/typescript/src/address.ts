@@ -25,6 +25,13 @@ export class Address {
     return { address: known[turn % known.length], options: { "grpc.ssl_target_name_override": this.#host } };
   }
 
+  /** How many it stands for, at the least: one gateway may have the name, and an address of each family. */
+  gateways(among?: Set<string>): number {
+    const known = this.resolved.filter((it) => among?.has(it) ?? true);
+    const sixes = known.filter((it) => it.startsWith("[")).length;
+    return Math.max(sixes, known.length - sixes, Number(among?.has(this.listed) ?? true));
+  }
+
   async #resolve(): Promise<void> {
     this.#resolving = true;
     const found = await lookup(this.#host, { all: true }).then(

@@ -13,6 +13,7 @@ const PROTO = fileURLToPath(new URL("braid.proto", import.meta.url));
 const API = loadSync(PROTO, { longs: String, defaults: true });
 const SERVICE = API["braid.v1.Braid"] as ServiceDefinition;
 const TICK_MS = 250;
+const MOST_PROBES = 8;
 
 /** Each stream dials afresh, and does not wait out the backoff of an earlier failure. */
 const OPTIONS = {
@@ -33,6 +34,8 @@ export const parseBatch = (API["braid.v1.Batch"] as MessageTypeDefinition<object
 /** One call. Its listener hears nothing once it has ended. */
 export interface Stream<Request> {
   write(request: Request, onWritten?: () => void): void;
+  /** It will write no more. */
+  end(): void;
   abandon(code: string, details: string): void;
   /** Rejects unless it ended well, or another gateway may do better. */
   ended: Promise<void>;
@@ -52,7 +55,8 @@ export class Gateways {
   readonly #folder?: string;
   #addresses: Address[];
   #turn = 0;
-  #denials = 0;
+  readonly #deniers = new Set<string>();
+  #hasMetSilence = false;
 
   constructor(readonly cluster: Cluster) {
     const { addresses, options } = cluster;
@@ -75,8 +79,7 @@ export class Gateways {
   }
 
   open<Request extends object, Response>(method: string, listener: Listener<Response>): Stream<Request> {
-    const rounds = Math.floor(this.#turn / this.#addresses.length);
-    const { address, options } = this.#addresses[this.#turn++ % this.#addresses.length].target(rounds);
+    const { address, options } = this.#target(this.#turn++);
     let tls: ChannelCredentials;
     let metadata: Metadata;
     try {
@@ -85,12 +88,13 @@ export class Gateways {
     } catch (error) {
       // A renewal replaces the files one by one, so they may be right at the next try.
       const reason = new BraidError("UNAVAILABLE", `cannot use the credentials in ${this.#folder}: ${error}`);
-      return { write() {}, abandon() {}, ended: sleep(0).then(() => this.#onEnded(address, reason)) };
+      return { write() {}, end() {}, abandon() {}, ended: sleep(0).then(() => this.#onEnded(address, reason, false)) };
     }
     const client = new Client(address, tls, { ...OPTIONS, ...options });
     const { path, requestSerialize, responseDeserialize } = SERVICE[method];
     const call = client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize, metadata);
     let open = true;
+    let hasStatus = false;
     // After the sockets are read, so that a blocked event loop is not taken for a silent gateway.
     const ticks = setInterval(() => setImmediate(() => open && listener.onTick()), TICK_MS);
     let abandon = (_code: string, _details: string) => {};
@@ -105,20 +109,32 @@ export class Gateways {
     });
     call.on("data", (response: Response) => open && listener.onResponse(response));
     call.on("error", () => {}); // The status follows.
-    call.on("status", (it: StatusObject) => setImmediate(abandon, status[it.code], it.details)); // Behind the data.
+    call.on("status", (it: StatusObject) => {
+      hasStatus = open;
+      setImmediate(abandon, status[it.code], it.details); // Behind the data.
+    });
     return {
       write: (request, onWritten) => open && call.write(request, () => open && onWritten?.()),
+      end: () => call.end(),
       abandon,
-      ended: ended.then((reason) => this.#onEnded(address, reason)),
+      ended: ended.then((reason) => this.#onEnded(address, reason, !hasStatus)),
     };
   }
 
-  #onEnded(address: string, reason: BraidError): void {
+  #target(turn: number) {
+    return this.#addresses[turn % this.#addresses.length].target(Math.floor(turn / this.#addresses.length));
+  }
+
+  #believesDenial(address: string): boolean {
+    const count = (among?: Set<string>) => this.#addresses.reduce((sum, it) => sum + it.gateways(among), 0);
+    return count(this.#deniers.add(address)) >= Math.min(DENIALS_TO_BELIEVE, count());
+  }
+
+  #onEnded(address: string, reason: BraidError, wasSilent: boolean): void {
     if (reason.code === "OK") return;
-    if (!this.failures) this.#denials = 0;
-    const isFinal = DENIALS.includes(reason.code)
-      ? ++this.#denials >= Math.min(DENIALS_TO_BELIEVE, this.count)
-      : !RETRIABLE.includes(reason.code);
+    if (!this.failures) this.#deniers.clear();
+    this.#hasMetSilence = wasSilent || (this.#hasMetSilence && this.failures > 0);
+    const isFinal = DENIALS.includes(reason.code) ? this.#believesDenial(address) : !RETRIABLE.includes(reason.code);
     if (isFinal) throw reason;
     this.trouble = `${address}: ${reason.message}`;
     if (++this.failures > 1 && Number.isInteger(Math.log2(this.failures))) {
@@ -127,8 +143,27 @@ export class Gateways {
   }
 
   /** No wait after the first failure, since the next gateway is probably well. */
-  backOff(): Promise<void> {
-    return sleep(Math.random() * Math.min(1000, 50 * Math.max(0, this.failures - 1)));
+  async backOff(): Promise<void> {
+    await sleep(Math.random() * Math.min(1000, 50 * Math.max(0, this.failures - 1)));
+    const isFirstRound = this.failures > 0 && this.failures < this.count - 1; // Later, a slow one must get its turn.
+    if (this.#hasMetSilence && isFirstRound) await this.#skipToFirstThatAnswers();
+  }
+
+  /** A whole zone may be silent. Each tick makes an empty call on one more gateway, and the rest stay open. */
+  async #skipToFirstThatAnswers(): Promise<void> {
+    const probes: Stream<object>[] = [];
+    const answers: Promise<number>[] = [];
+    let skipped: number | undefined;
+    for (let turns = 0; skipped === undefined && turns < Math.min(MOST_PROBES, this.count - 1); turns++) {
+      const other = this.ahead(turns);
+      const probe = other.open("Produce", { onResponse() {}, onTick() {} });
+      probe.end();
+      probes.push(probe);
+      answers.push(new Promise((resolve) => probe.ended.then(() => other.failures || resolve(turns)).catch(() => {})));
+      skipped = await Promise.race([...answers, sleep(TICK_MS, undefined)]);
+    }
+    for (const probe of probes) probe.abandon("OK", "");
+    this.#turn += skipped ?? 0;
   }
 
   #tls() {

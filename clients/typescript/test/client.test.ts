@@ -262,6 +262,18 @@ test("one gateway's denial is not believed", async (context) => {
   const both = new Cluster(`127.0.0.1:${(stale.address() as AddressInfo).port}, ${GATEWAY}`);
   await using producer = new Producer(both, newTopic("denied"));
   assert.equal((await producer.send(PAYMENT)).status, "stored");
+  const besideADeadOne = new Cluster(`${both.addresses[0]}, 127.0.0.2:${GATEWAY.split(":")[1]}`, CLUSTER.options);
+  const sent = new Producer(besideADeadOne, "denied", { deadlineMillis: 2000 }).send(PAYMENT);
+  await assert.rejects(sent, { code: "DEADLINE_EXCEEDED" });
+});
+
+test("silent gateways are not waited for one by one", async (context) => {
+  const silent = Array.from({ length: 5 }, () => createServer((it) => it.on("error", () => {}).unref()));
+  await Promise.all(silent.map((it) => once(it.listen(0, "127.0.0.1").unref(), "listening")));
+  const listed = [...silent.map((it) => `127.0.0.1:${(it.address() as AddressInfo).port}`), ...Array(4).fill(GATEWAY)];
+  context.mock.method(Math, "random", () => 0);
+  await using producer = new Producer(new Cluster(listed.join()), newTopic("silent"), { deadlineMillis: 10_000 });
+  assert.equal((await producer.send(PAYMENT)).status, "stored");
 });
 
 test("a call may say that it is not compressed", async () => {

@@ -24,12 +24,25 @@ public final class Connections {
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(10);
 
   /** Used on its socket's thread. */
-  public final class Connection {
+  public final class Connection extends ChannelInboundHandlerAdapter {
     private final Channel socket;
     private int streams;
+    private long heardAt = System.nanoTime();
 
     private Connection(Channel socket) {
       this.socket = socket;
+      socket.pipeline().addFirst(this);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      heardAt = System.nanoTime();
+      context.fireChannelRead(bytes);
+    }
+
+    /** If only by a ping. With several streams it may be a proxy's, and speaks for none of them. */
+    public boolean hasHeardItsOnlyClientWithin(long nanos) {
+      return streams == 1 && System.nanoTime() - heardAt <= nanos;
     }
 
     public void onStreamOpened() {
