@@ -13,7 +13,7 @@ import sys
 import threading
 import time
 import unittest
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 from unittest import mock
 
@@ -115,6 +115,18 @@ class ClientTest(unittest.TestCase):
         with Producer(link.cluster, self.topic) as producer:
             producer.send(Message("merchant", "order", bytes(1_000_000)))
         self.assertEqual([len(it.message.value) for it in read(self.topic, 1, link.cluster)], [1_000_000])
+
+    def test_a_key_that_waits_holds_up_no_other_lane_and_loses_nothing(self):
+        command("topic", "alter", self.topic, "--quota", "500KiB", "--splitting", "off")
+        values = [b"%10000d" % it for it in range(600)]
+        with Producer(CLUSTER, self.topic) as producer:
+            for value in values:
+                producer.send(Message("merchant", "order", value * 2))
+            others = [producer.send(Message(f"shop-{it}", "order", b"")) for it in range(20)]
+            self.assertEqual(next(as_completed(others)).result().status, Status.STORED)
+            command("topic", "alter", self.topic, "--quota", "1GiB")
+        got = [it.message.value[:10000] for it in read(self.topic, 620) if it.message.key == "merchant"]
+        self.assertEqual([int(it) for it in got], list(range(600)))
 
     def test_a_handler_may_block_for_longer_than_a_lease(self):
         with Producer(CLUSTER, self.topic) as producer:

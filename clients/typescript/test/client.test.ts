@@ -114,6 +114,19 @@ test("a message that outlasts a lease crosses a slow link each way", async () =>
   assert.equal((await read(topic, 1, cluster))[0].message.value.length, 1_000_000);
 });
 
+test("a key that waits holds up no other lane, and loses nothing", async () => {
+  const topic = newTopic("waiting");
+  execFileSync(BRAID, ["topic", "alter", topic, "--quota", "500KiB", "--splitting", "off"]);
+  await using producer = new Producer(CLUSTER, topic);
+  const numbers = [...Array(600).keys()];
+  for (const it of numbers) producer.send({ ...PAYMENT, value: String(it).padStart(20_000) });
+  await Promise.race(numbers.slice(0, 20).map((it) => producer.send({ ...PAYMENT, key: `shop-${it}` })));
+  execFileSync(BRAID, ["topic", "alter", topic, "--quota", "1GiB"]);
+  const got = (await read(topic, 620)).filter((it) => it.message.key === PAYMENT.key);
+  const order = got.map((it) => Number(Buffer.from(it.message.value).toString()));
+  assert.deepEqual(order, numbers);
+});
+
 test("a handler that never ran acknowledges nothing", async () => {
   const topic = newTopic("unrun");
   await using producer = new Producer(CLUSTER, topic);

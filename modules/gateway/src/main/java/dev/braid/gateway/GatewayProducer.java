@@ -96,6 +96,11 @@ public final class GatewayProducer {
     guard.failOnError(() -> core.send(send));
   }
 
+  /** See {@link NamedProducerCore#setAside}. */
+  public void setAside(Consumer<String> onStopped) {
+    guard.failOnError(() -> core.setAside(onStopped));
+  }
+
   /** See {@link NamedProducerCore#quotaRefusals}. */
   public long quotaRefusals() {
     return core.quotaRefusals();

@@ -62,11 +62,13 @@ final class LaneSearch {
       new PriorityQueue<>(Comparator.comparingDouble(it -> it.turn));
   private int reading;
   private int calls;
+  private long answeredAt;
 
   LaneSearch(Host host, Contact node, List<Doubt> doubts, long timeoutNanos, Runnable done) {
     this.host = host;
     this.node = node;
-    this.deadline = host.loop().nanos() + timeoutNanos;
+    this.answeredAt = host.loop().nanos();
+    this.deadline = answeredAt + timeoutNanos;
     this.sinceMillis = host.loop().wallMillis() - RecordFinder.LOOK_BACK_MILLIS;
     this.done = done;
     this.missing = new LinkedHashSet<>(doubts);
@@ -84,6 +86,10 @@ final class LaneSearch {
             view.topic(topic).ifPresent(it -> addCursors(view, it.id()));
           }
         });
+  }
+
+  boolean isStuck() {
+    return host.loop().nanos() - answeredAt > CALL_TIMEOUT_NANOS;
   }
 
   private void addCursors(ClusterView view, int topic) {
@@ -110,6 +116,7 @@ final class LaneSearch {
           calls++;
           try {
             if (!isUnavailable(result)) {
+              answeredAt = host.loop().nanos();
               then.accept(result);
             } else if (!shouldGiveUp()) {
               call(operation, then);

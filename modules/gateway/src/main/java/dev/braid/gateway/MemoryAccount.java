@@ -19,11 +19,11 @@ public final class MemoryAccount {
   private final AtomicLong gatewayBytes;
   private final AtomicLong heldBytes = new AtomicLong();
 
-  /** How much of that is Kafka's batches on their way to the logs. */
-  private final AtomicLong batchBytes = new AtomicLong();
-
   /** How much of that is each group's pages. A group that holds none has no entry. */
   private final Map<Integer, Long> pageBytesByGroup = new ConcurrentHashMap<>();
+
+  /** The same for each topic's records. */
+  private final Map<String, Long> recordBytesByTopic = new ConcurrentHashMap<>();
 
   MemoryAccount(LongSupplier gatewayLimit, AtomicLong gatewayBytes) {
     this.gatewayLimit = gatewayLimit;
@@ -50,21 +50,22 @@ public final class MemoryAccount {
 
   /** Counts bytes that are charged already as a group's pages. Negative to release. */
   public void countPages(int group, long bytes) {
+    count(pageBytesByGroup, group, bytes);
+  }
+
+  /** What a topic must leave free, for other topics and new clients: half of what it holds. */
+  public long marginOf(String topic) {
+    return recordBytesByTopic.getOrDefault(topic, 0L) / HELD_PER_FREE;
+  }
+
+  void countRecords(String topic, long bytes) {
+    count(recordBytesByTopic, topic, bytes);
+  }
+
+  private static <K> void count(Map<K, Long> shares, K holder, long bytes) {
     if (bytes != 0) {
-      pageBytesByGroup.merge(group, bytes, (held, more) -> held + more == 0 ? null : held + more);
+      shares.merge(holder, bytes, (held, more) -> held + more == 0 ? null : held + more);
     }
-  }
-
-  /**
-   * Batches leave a quarter of what they hold, so that clients can connect and ask for metadata.
-   */
-  public long marginOfBatches() {
-    return batchBytes.get() / 4;
-  }
-
-  /** Counts bytes that are charged already as batches. Negative to release. */
-  public void countBatches(long bytes) {
-    batchBytes.addAndGet(bytes);
   }
 
   /** Charges nothing, and returns false, if there is no room. */

@@ -60,6 +60,9 @@ public final class RecordFinder {
   private final Map<String, Waiting> byTopic = new LinkedHashMap<>();
   private boolean busy;
 
+  /** Null unless one is running. */
+  private LaneSearch search;
+
   /**
    * @param node reads as the node itself, since a producer need not have the right to
    */
@@ -82,6 +85,11 @@ public final class RecordFinder {
     }
   }
 
+  /** Whether its reads go unanswered, so that another gateway may do better. */
+  public boolean isStuck() {
+    return search != null && search.isStuck();
+  }
+
   private void searchNext() {
     byTopic.values().forEach(this::dropAbandoned);
     byTopic.values().removeIf(waiting -> waiting.doubts.isEmpty());
@@ -89,12 +97,15 @@ public final class RecordFinder {
     if (busy) {
       String topic = byTopic.keySet().iterator().next();
       Waiting waiting = requireNonNull(byTopic.remove(topic));
-      new LaneSearch(host, node, waiting.doubts, waiting.searchNanos, () -> onSearched(waiting))
-          .start(topic);
+      search =
+          new LaneSearch(
+              host, node, waiting.doubts, waiting.searchNanos, () -> onSearched(waiting));
+      search.start(topic);
     }
   }
 
   private void onSearched(Waiting waiting) {
+    search = null;
     memory.release(waiting.chargedBytes);
     searchNext();
   }

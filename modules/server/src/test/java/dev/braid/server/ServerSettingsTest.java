@@ -48,6 +48,13 @@ class ServerSettingsTest {
     assertThat(broker.tuning().logsPerNode()).isEqualTo(Tuning.DEFAULT.logsPerNode());
   }
 
+  @ParameterizedTest
+  @CsvSource({"::1:7400", "[::1]:7400"})
+  void theConsolesUrlIsValidForIpv6(String listen) {
+    assertThat(ServerSettings.read(List.of("--listen=" + listen), Map.of()).consoleUrl())
+        .contains("http://[::1]:8400");
+  }
+
   @Test
   void theReserveFollowsLargeSegments() {
     BrokerSettings broker = ServerSettings.read(List.of("--segment-bytes=1GiB"), Map.of()).broker();

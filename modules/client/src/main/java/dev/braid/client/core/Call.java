@@ -11,7 +11,6 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import dev.braid.protocol.wire.Ticket;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,13 +33,14 @@ public final class Call implements Link.Listener {
   private final long beganAt;
   private final long deadline;
   private final Consumer<Result> done;
-  private final Set<Address> unreachable = new HashSet<>();
+  private final Set<Address> unreachable;
 
   /** In an outage every client fetches a map, and each attempt is a new connection. */
   private final TokenBucket refetches = new TokenBucket(Clock.SECOND / 4, 6);
 
   private Link link;
   private Address asked;
+  private long askedAt;
   private int welcomedBy;
   private int nextSeed;
   private int redirects;
@@ -64,7 +64,12 @@ public final class Call implements Link.Listener {
     this.beganAt = host.loop().nanos();
     this.deadline = beganAt + timeoutNanos;
     this.done = done;
-    this.nextSeed = host.random().nextInt(contact.seeds().size());
+    this.unreachable = contact.silent().at(beganAt);
+    int seeds = contact.seeds().size();
+    this.nextSeed = host.random().nextInt(seeds);
+    for (int i = 0; i < seeds && unreachable.contains(contact.seeds().get(nextSeed % seeds)); i++) {
+      nextSeed++;
+    }
   }
 
   /** Calls back once, with the answer or with {@link Result.Failed}. */
@@ -93,6 +98,7 @@ public final class Call implements Link.Listener {
 
   private void ask(Address address) {
     asked = address;
+    askedAt = host.loop().nanos();
     begin(new Link(host, contact, contact.clusterId().get(), Ids.NO_NODE, address, this));
   }
 
@@ -130,6 +136,7 @@ public final class Call implements Link.Listener {
   @Override
   public void onReply(Link from, Reply reply) {
     if (reply instanceof Reply.Welcome welcome) {
+      contact.silent().onWelcomed(asked);
       welcomedBy = from.isTunnel() ? welcomedBy : welcome.node();
       if (!contact.bindTo(welcome.clusterId())) {
         from.abandon(); // It was dialled before another call's welcome named the cluster.
@@ -214,6 +221,9 @@ public final class Call implements Link.Listener {
   public void onLost(Link lost) {
     if (!lost.wasWelcomed() && !lost.isTunnel()) {
       unreachable.add(asked);
+      if (host.loop().nanos() - askedAt > ATTEMPT_NANOS / 2) { // A quick refusal costs nothing.
+        contact.silent().onSilent(asked, host.loop().nanos());
+      }
     }
     // Even with no welcome, the request may have been sent, and may yet arrive.
     inDoubt |= mayHaveEffect();

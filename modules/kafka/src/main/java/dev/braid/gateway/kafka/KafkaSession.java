@@ -55,8 +55,10 @@ final class KafkaSession {
   private final EarlyAnswers earlyAnswers = new EarlyAnswers();
   private final Splits splits = new Splits();
 
+  private record Undecoded(String topic, BooleanSupplier write) {}
+
   /** What is left of the present Produce request. Each batch waits for room to be decoded. */
-  private final Queue<BooleanSupplier> batches = new ArrayDeque<>();
+  private final Queue<Undecoded> batches = new ArrayDeque<>();
 
   /** Once a batch's header is unreadable, no later batch can be known to be the next. */
   private Rejection unreadable;
@@ -93,7 +95,7 @@ final class KafkaSession {
 
   /** False if the batch must wait for room. */
   boolean takeBatch() {
-    boolean isTaken = batches.element().getAsBoolean();
+    boolean isTaken = batches.element().write().getAsBoolean();
     if (isTaken) {
       batches.poll(); // The connection may have closed.
     }
@@ -103,6 +105,11 @@ final class KafkaSession {
   /** If so, the connection must read on, though it has no room for a new batch. */
   boolean expectsRetry() {
     return !earlyAnswers.isEmpty();
+  }
+
+  /** That of the batch that it would take next; or empty. */
+  String nextTopic() {
+    return batches.isEmpty() ? "" : batches.element().topic();
   }
 
   boolean sendsWithoutAcks() {
@@ -195,7 +202,7 @@ final class KafkaSession {
       for (PartitionProduceData partition : topic.partitionData()) {
         response.hold(RESULT_BYTES + topic.name().length());
         TopicWriter.Listener result = results.expect(topic.name(), partition.index());
-        batches.add(
+        batches.add(new Undecoded(topic.name(),
             () -> {
               if (!writers.containsKey(topic.name()) && !connection.hasRoomForABatch()) {
                 return false;
@@ -209,7 +216,7 @@ final class KafkaSession {
                 result.onRejected(rejection);
                 return true;
               }
-            });
+            }));
       }
     }
     results.endOfRequest();

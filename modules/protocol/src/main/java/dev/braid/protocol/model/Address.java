@@ -46,6 +46,11 @@ public record Address(String host, int port) {
     return host.startsWith("[") && host.endsWith("]") ? host.substring(1, host.length() - 1) : host;
   }
 
+  /** As a URL has it, where an IPv6 address needs its brackets. */
+  public String inUrl() {
+    return (host.contains(":") ? "[" + bareHost() + "]" : host) + ":" + port;
+  }
+
   /** Parses addresses separated by commas. */
   public static List<Address> parseAll(String text) {
     return Arrays.stream(text.split(",", -1)).map(Address::parse).toList();

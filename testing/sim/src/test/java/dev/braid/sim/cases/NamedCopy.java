@@ -65,6 +65,10 @@ final class NamedCopy {
     return LongStream.range(from, to).boxed().toList();
   }
 
+  void setAside() {
+    host.loop().execute(() -> core.setAside(reason -> complaint = reason));
+  }
+
   List<Object> sendRows(long from, long to) {
     return send(from, to, number -> message("o" + number, "" + number));
   }

@@ -3,6 +3,7 @@ package dev.braid.client.core.producer;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.client.core.Link;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.wire.AcksReader;
 import dev.braid.protocol.wire.NumberOutcome;
 import dev.braid.protocol.wire.Numbering;
@@ -11,18 +12,23 @@ import dev.braid.protocol.wire.Reply;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * A producer whose ID and message numbers are given by the caller, so that it can be replaced, or
  * run twice, and store nothing twice. A {@link ProducerCore} does the routing and the retries.
  *
  * <p>Each append tells its log which lower numbers are stored, and the log then takes any of those
- * for a duplicate. Three rules keep that true:
+ * for a duplicate. Four rules keep that true:
  *
  * <ul>
  *   <li>All the unacknowledged sends in a lane's range are in that lane's outbox, in order.
  *   <li>An acknowledgement settles only the send that it names.
  *   <li>The first failure stops the producer, so no send is ever stored past a failed one.
+ *   <li>A send that is set aside holds the floor down, and no later one goes to its range.
  * </ul>
  */
 public final class NamedProducerCore {
@@ -33,6 +39,11 @@ public final class NamedProducerCore {
   /** In order of their numbers. */
   private final IntrusiveList<NumberedSend> unanswered = new IntrusiveList<>();
 
+  /** Those that are set aside, by their starts. */
+  private final NavigableMap<Long, Range> rangesAside = new TreeMap<>();
+
+  private long lowestAside = Long.MAX_VALUE;
+  private Consumer<String> onStopped = reason -> {};
   private long lastNumber = Numbering.NONE;
   private String stoppedBecause;
   private long quotaRefusals;
@@ -58,10 +69,55 @@ public final class NamedProducerCore {
     lastNumber = numberOf(send);
     if (stoppedBecause != null) {
       send.onFailed(false, stoppedBecause);
+    } else if (touchesRangeAside(send)) {
+      putAside(send);
     } else {
       send.producer = this;
       unanswered.add(send);
       core.send(send);
+    }
+  }
+
+  /**
+   * Frees the memory of lanes that take nothing, for a caller who can get their sends again. Each
+   * lane with unanswered sends keeps its first. The rest are set aside, as are its later ones.
+   *
+   * <p>When such a lane saves that send or ends, the producer stops, and calls back. Another must
+   * then be given all that is unanswered.
+   */
+  public void setAside(Consumer<String> onStopped) {
+    this.onStopped = onStopped;
+    for (long lane : List.copyOf(core.outboxes.keySet())) {
+      List<Send> sends = new ArrayList<>();
+      drain(lane, sends);
+      for (Send send : sends) {
+        Range range = core.map.rangeAt(send.position);
+        rangesAside.put(range.start(), range);
+      }
+      sends.stream().skip(1).forEach(send -> putAside((NumberedSend) send));
+      core.send(sends.get(0));
+    }
+  }
+
+  private void putAside(NumberedSend send) {
+    lowestAside = Math.min(lowestAside, send.number());
+    unanswered.remove(send);
+    send.onSetAside();
+  }
+
+  private boolean touchesRangeAside(Send send) {
+    if (rangesAside.isEmpty()) {
+      return false;
+    }
+    Range range = core.map.rangeAt(send.position);
+    Map.Entry<Long, Range> nearest = rangesAside.lowerEntry(range.end());
+    return nearest != null && nearest.getValue().overlaps(range);
+  }
+
+  private void stopIfAside(Send send) {
+    if (touchesRangeAside(send)) {
+      stop(
+          "a lane that took nothing may now take the records that were set aside: send them again");
     }
   }
 
@@ -83,6 +139,7 @@ public final class NamedProducerCore {
       List<NumberedSend> failed = unanswered.toList();
       unanswered.clear();
       failed.forEach(send -> send.onFailed(send == conflicting, reason));
+      onStopped.accept(reason);
     }
   }
 
@@ -92,12 +149,13 @@ public final class NamedProducerCore {
       stop(send.whyUnproved());
     } else if (unanswered.remove(send)) {
       send.onSaved(send.outcome);
+      stopIfAside(send);
     }
   }
 
   /** Of a send that is leaving, behind another that is in flight to its lane, or null. */
   Numbering number(Send send, Send ahead) {
-    long floor = numberOf(unanswered.first());
+    long floor = Math.min(lowestAside, numberOf(unanswered.first()));
     long after = ahead == null ? Numbering.NONE : numberOf(ahead);
     return new Numbering(owner, floor, after, core.map.rangeAt(send.position), memoryMillis);
   }
@@ -153,6 +211,7 @@ public final class NamedProducerCore {
       drain(core.map.laneOf(sends.get(i).position), sends);
     }
     sends.sort(Comparator.comparingLong(NamedProducerCore::numberOf));
+    sends.forEach(this::stopIfAside);
     sends.forEach(core::send);
   }
 

@@ -34,6 +34,9 @@ public abstract class NumberedSend extends Send {
     return false;
   }
 
+  /** In place of either callback: see {@link NamedProducerCore#setAside}. It may yet be stored. */
+  protected void onSetAside() {}
+
   protected final String whyUnproved() {
     return "the name has passed number "
         + number
