@@ -82,6 +82,7 @@ public final class ClusterMetadata {
   private Change.Founded founding = new Change.Founded(0, 0, 0);
   private long version;
   private long catalogVersion;
+  private final TopicVersions topicVersions = new TopicVersions();
   private long nodesVersion;
   private long fenceVersion;
   private int lastId;
@@ -123,6 +124,7 @@ public final class ClusterMetadata {
     version = view.version();
     nodesVersion = version;
     catalogVersion = image.catalogVersion;
+    topicVersions.onAnyMayHaveChanged(catalogVersion);
     lastId = image.lastId;
     lastLaneNumber = image.lastLaneNumber;
   }
@@ -286,6 +288,7 @@ public final class ClusterMetadata {
 
   private void changeCatalog(Change change) {
     catalogVersion = version;
+    topicVersions.note(change, groups, version);
     switch (change) {
       case Change.TopicChanged(TopicInfo topic, List<LaneInfo> starting) -> {
         TopicInfo old = topics.put(topic.id(), topic);
@@ -341,6 +344,11 @@ public final class ClusterMetadata {
   /** The version at which topics or groups last changed. */
   public long catalogVersion() {
     return catalogVersion;
+  }
+
+  /** Every catalog from this version up to the present one has the same topic and its groups. */
+  public long topicVersion(int topic) {
+    return topics.containsKey(topic) ? topicVersions.of(topic) : catalogVersion;
   }
 
   public long nodesVersion() {

@@ -21,6 +21,9 @@ import java.util.List;
 final class ReplaySender extends SliceSender {
   private static final long RESEND_NANOS = Clock.SECOND;
 
+  /** Longer than an append to the dead-letter topic may take. */
+  private static final long COPY_PATIENCE_NANOS = 3 * Clock.SECOND;
+
   private final LeaderContext context;
   private final long parkedId;
   private final DeadLetterReader reader;
@@ -33,6 +36,7 @@ final class ReplaySender extends SliceSender {
 
   private Client sentTo;
   private long sentAt;
+  private long hadLettersAt;
 
   ReplaySender(
       LeaderContext context,
@@ -47,6 +51,7 @@ final class ReplaySender extends SliceSender {
     this.parkedId = parked.id();
     this.reader = new DeadLetterReader(context, groupLane, topics);
     this.replayed = parked.replayed();
+    this.hadLettersAt = context.nanos();
     this.empty = new EmptyOffsets(context, groupLane, range, handled);
   }
 
@@ -105,10 +110,9 @@ final class ReplaySender extends SliceSender {
       handled = empty.end();
     }
     page = page != null && replayed < page.to() ? page : null;
-    if (isComplete(parked)) {
-      context.mark("group.unparked");
-      delivery.regrant(
-          this, reslice -> groupLane.with(reslice, new Parking.Unpark(parkedId)), () -> {});
+    hadLettersAt = replayed < parked.letters() ? context.nanos() : hadLettersAt;
+    if (isComplete(parked) || waitsInVain()) {
+      unpark(parked.offset());
     } else if (reader.hasGivenUp()) {
       String error = "dead letter " + replayed + " is no longer in the dead-letter topic";
       delivery.regrant(
@@ -134,6 +138,25 @@ final class ReplaySender extends SliceSender {
   /** Whether every message of the sub-key below the slice's offset has been replayed. */
   private boolean isComplete(ParkedSubKey parked) {
     return replayed == parked.letters() && parked.offset() == handled();
+  }
+
+  /** The dead-letter topic may be full. Another parked sub-key must not get ahead of its slice. */
+  private boolean waitsInVain() {
+    return context.nanos() - hadLettersAt > COPY_PATIENCE_NANOS && groupLane.parkedIn(range).size() == 1;
+  }
+
+  /** The slice goes back for any messages that were not copied, since the lane still has those. */
+  private void unpark(long copiedTo) {
+    context.mark("group.unparked");
+    delivery.regrant(
+        this,
+        planned -> {
+          List<Slice> slices =
+              planned.slices().stream().map(it -> new Slice(it.grant(), it.range(), copiedTo, it.worker())).toList();
+          var reslice = new Command.Reslice(planned.lane(), planned.group(), planned.grants(), slices);
+          return groupLane.with(reslice, new Parking.Unpark(parkedId));
+        },
+        () -> {});
   }
 
   private void onFound(Page found) {

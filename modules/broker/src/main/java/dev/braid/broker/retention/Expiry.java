@@ -31,11 +31,17 @@ public final class Expiry {
     this.context = context;
   }
 
-  /**
-   * A request by an older catalog than this log's is void, since retention may have been raised.
-   */
+  /** A request is void once its topic has changed, since retention may have been raised. */
   boolean isDoomed(Lane lane) {
-    return doomed.getOrDefault(lane.id(), -1L) >= context.lanes().catalog().version();
+    Long asked = doomed.get(lane.id());
+    return asked != null && holdsUpTo(lane, asked, context.lanes().catalog().version());
+  }
+
+  /** Whether what was decided for a lane by one catalog is known to be right by a later one. */
+  boolean holdsUpTo(Lane lane, long decided, long later) {
+    return later <= decided
+        || (context.metadata().topicVersion(lane.info().topic()) <= decided
+            && later <= context.metadata().catalogVersion());
   }
 
   /** Asks each parent that has yet to expire, and says whether there was none. */

@@ -41,7 +41,7 @@ public final class Housekeeper {
     this.saved = saved;
     this.context = context;
     this.expiry = new Expiry(context);
-    this.retention = new Retention(context, expiry);
+    this.retention = new Retention(context, expiry, () -> adopting);
     this.lagging = new LaggingGroups(context, expiry, arrears);
     this.repair = new LineageRepair(context, onAdopted);
     this.onAdopted = onAdopted;

@@ -1,5 +1,6 @@
 package dev.braid.broker.retention;
 
+import java.util.function.LongSupplier;
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
@@ -31,11 +32,13 @@ final class Retention {
 
   private final LeaderContext context;
   private final Expiry expiry;
+  private final LongSupplier adopting;
   private final PageReader reader;
   private int trimsUnderWay;
   private boolean trimmed;
 
-  Retention(LeaderContext context, Expiry expiry) {
+  Retention(LeaderContext context, Expiry expiry, LongSupplier adopting) {
+    this.adopting = adopting;
     this.context = context;
     this.expiry = expiry;
     this.reader = new PageReader(context.replica());
@@ -51,8 +54,7 @@ final class Retention {
 
   private void review() {
     Command.Adopt catalog = context.lanes().catalog();
-    // A change that is on its way may keep more, so it is worth waiting for.
-    if (trimsUnderWay > 0 || catalog.version() < context.metadata().catalogVersion()) {
+    if (trimsUnderWay > 0) {
       return;
     }
     trimmed = false;
@@ -60,6 +62,8 @@ final class Retention {
     Map<Integer, List<Lane>> byTopic =
         context.lanes().all().stream()
             .filter(lane -> lane.birth().knownVersion() <= catalog.version())
+            // A change that is on its way may keep more, so it is worth waiting for.
+            .filter(lane -> context.metadata().topicVersion(lane.info().topic()) <= catalog.version())
             .collect(
                 Collectors.groupingBy(
                     lane -> lane.info().topic(), TreeMap::new, Collectors.toList()));
@@ -101,7 +105,7 @@ final class Retention {
     trimsUnderWay++;
     long version = context.lanes().catalog().version();
     if (lane.index().newestClosed().filter(mayDrop).isPresent()) {
-      propose(new Command.Trim(lane.id(), lane.index().closedEnd(), Optional.empty(), version));
+      propose(lane, lane.index().closedEnd(), Optional.empty(), version);
       return;
     }
     reader.findRun(
@@ -110,14 +114,18 @@ final class Retention {
         read -> {
           Optional<Run.Summary> next = read.found();
           if (next.isPresent() && !context.isOver()) {
-            propose(new Command.Trim(lane.id(), next.get().firstOffset(), next, version));
+            propose(lane, next.get().firstOffset(), next, version);
           } else {
             onTrimEnded(false);
           }
         });
   }
 
-  private void propose(Command.Trim trim) {
+  /** It will be applied behind the last adoption that was proposed. */
+  private void propose(Lane lane, long offset, Optional<Run.Summary> next, long decided) {
+    long proposed = Math.max(decided, adopting.getAsLong());
+    long version = expiry.holdsUpTo(lane, decided, proposed) ? proposed : decided;
+    var trim = new Command.Trim(lane.id(), offset, next, version);
     context.mark("lane.trimmed");
     context.proposals().hurry(trim, result -> onTrimEnded(result != 0));
   }

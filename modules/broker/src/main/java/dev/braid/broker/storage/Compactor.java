@@ -29,6 +29,7 @@ import java.util.SequencedSet;
  * <ul>
  *   <li>A segment with no retained run is deleted.
  *   <li>One with some is rewritten, if the rest have not followed within a grace period.
+ *   <li>So is one that is nearly all commands, of which a checkpoint has the effects.
  *   <li>Small neighbours are merged, so that the number of segments follows the bytes retained.
  * </ul>
  */
@@ -63,6 +64,12 @@ public final class Compactor {
    */
   private static final int REFUSED_DIVISOR = 8;
 
+  /** A segment is nearly all commands if its records are less than this fraction of it. */
+  private static final int RECORDS_DIVISOR = 8;
+
+  /** Up to this fraction of a full segment, commands are left for a merge to take out. */
+  private static final int COMMANDS_DIVISOR = 64;
+
   /** Copies whose sources are yet to be deleted may take this part of the free space. */
   private static final int UNFREED_DIVISOR = 8;
 
@@ -73,6 +80,9 @@ public final class Compactor {
     long retainedBytes;
     long garbageBytes;
     long garbageSince;
+
+    /** All that is no record, if that is worth a rewrite by itself; or 0. */
+    long commandBytes;
 
     Usage(long seenAt) {
       this.seenAt = seenAt;
@@ -237,12 +247,21 @@ public final class Compactor {
         rows.stream().filter(this::isRetained).mapToLong(IndexFile.Row::recordBytes).sum();
     usage.garbageBytes =
         rows.stream().mapToLong(IndexFile.Row::recordBytes).sum() - usage.retainedBytes;
+    usage.commandBytes = commandBytes(segment, usage.garbageBytes + usage.retainedBytes);
     long refusedBytes =
         rows.stream()
             .filter(row -> row.isUnused() && isRetained(row.lane(), segment.number()))
             .mapToLong(IndexFile.Row::recordBytes)
             .sum();
     usage.garbageBytes -= refusedBytes > segment.logBytes() / REFUSED_DIVISOR ? 0 : refusedBytes;
+  }
+
+  private long commandBytes(Segment segment, long recordBytes) {
+    boolean isWorthIt =
+        !segment.compacted()
+            && recordBytes < segment.logBytes() / RECORDS_DIVISOR
+            && segment.logBytes() > settings.segmentBytes() / COMMANDS_DIVISOR;
+    return isWorthIt ? segment.logBytes() - recordBytes : 0;
   }
 
   private boolean isRetained(IndexFile.Row row) {
@@ -263,11 +282,10 @@ public final class Compactor {
   }
 
   private void deleteEmpty() {
-    long grace = Math.min(DELETE_GRACE_NANOS, graceNanos);
     List<Segment> empty =
         usages.entrySet().stream()
             .filter(it -> !it.getValue().stale && it.getValue().retainedBytes == 0)
-            .filter(it -> hasPassed(grace, it.getValue().seenAt))
+            .filter(it -> mayLoseItsEntries(it.getValue()))
             .map(Map.Entry::getKey)
             .sorted(Comparator.comparingInt(Segment::number))
             .toList();
@@ -346,7 +364,7 @@ public final class Compactor {
         .filter(it -> isDue(it.getValue()) && copyBytes(it.getKey()) <= available)
         .max(
             Comparator.comparingDouble(
-                it -> (double) it.getValue().garbageBytes / it.getValue().retainedBytes))
+                it -> (double) (it.getValue().garbageBytes + it.getValue().commandBytes) / it.getValue().retainedBytes))
         .map(Map.Entry::getKey)
         .map(it -> new Compaction.Plan(it.number(), it.span(), List.of(it)));
   }
@@ -359,9 +377,13 @@ public final class Compactor {
 
   private boolean isDue(Usage usage) {
     return !usage.stale
-        && usage.garbageBytes > 0
         && usage.retainedBytes > 0
-        && hasPassed(graceNanos, usage.garbageSince);
+        && ((usage.garbageBytes > 0 && hasPassed(graceNanos, usage.garbageSince))
+            || (usage.commandBytes > 0 && mayLoseItsEntries(usage)));
+  }
+
+  private boolean mayLoseItsEntries(Usage usage) {
+    return hasPassed(Math.min(DELETE_GRACE_NANOS, graceNanos), usage.seenAt);
   }
 
   private Optional<Compaction.Plan> planMerge() {

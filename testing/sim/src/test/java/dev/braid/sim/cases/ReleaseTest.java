@@ -140,7 +140,6 @@ class ReleaseTest {
   }
 
   @Test
-  @KnownBug(value = "release-at-a-quota", failure = "Error: Expecting all elements of: .*shop/bad")
   void aReleaseNeedsNoRoomForMoreDeadLetters() {
     assertThat(releaseAtTheQuota()).allMatch(ledger::hasHandled);
   }
