@@ -16,7 +16,7 @@
 ## What they found
 
 - No seed lost a message or gave a wrong answer.
-- Seed 9,002,524 stopped for good: [release-at-a-quota](bugs/release-at-a-quota.md), which is open. The judge was right, so it is unchanged, and that seed still fails.
+- Seed 9,002,524 stopped for good: [release-at-a-quota](bugs/release-at-a-quota.md), which has been fixed since. The judge was right, so it is unchanged.
 - Every seed that needed an operator met [restart-beside-an-outage](bugs/restart-beside-an-outage.md). That is 13%, as it was [in round three](round-three.md).
 
 ## Tests that had failed on other seeds

@@ -1,6 +1,6 @@
 # full-topic-fills-the-gateway
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,14 @@
 - **Effect:** sends to **another topic** went unanswered for 30 s by the Kafka port, and 56 s by gRPC. A send by the native port was saved meanwhile. 2 of 2.
 - **Control:** no quota. The longest wait was 2.7 s.
 - **Cause:** each waiting connection holds 6 MiB of the principal's account. Then no request is read (`KafkaConnection.java:272,285`), and streams get `RESOURCE_EXHAUSTED` (`ServerStream.java:124`).
-- **Fix:** give each topic a share of the account.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+A topic's records may hold twice what their account has free, in both ports together (`TopicShares`). A Kafka request must be read before its topic is known, so requests of over 32 KiB have one more such share.
+If that share is full, a connection whose request has waited for 2 s, and that has nothing in flight, is closed. Its client sends the request again.
+
+**Cost:** one topic can use two thirds of its principal's account, and not all of it.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/gateways/full-topic-fills-the-gateway).
+`FullTopicIT`. In [its script](../../testing/repro/gateways/full-topic-fills-the-gateway) the longest wait of a payment is now 1.6 s.

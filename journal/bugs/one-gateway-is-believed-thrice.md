@@ -1,6 +1,6 @@
 # one-gateway-is-believed-thrice
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -19,8 +19,10 @@ In the control, node 3 has the rules, and none ends. It was shown on a5a6928b.
 
 ## Fix
 
-None yet. Keep the set of addresses that have denied, and believe only three distinct ones, or all that are listed.
+Both clients keep the set of addresses that have denied them, and believe three, or all that are listed. A name, its IPv4 address and its IPv6 address count as one gateway.
+
+**Cost:** a client that is rightly denied, and reaches fewer gateways than that, goes on trying and warning. A producer then fails at its deadline.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/connectors/one-gateway-is-believed-thrice).
+The test that one gateway's denial is not believed, for each client, in `clients/test`. [Its script](../../testing/repro/connectors/one-gateway-is-believed-thrice) passes.

@@ -1,6 +1,6 @@
 # python-handler-starves-its-heartbeat
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -12,12 +12,16 @@
 - *Right:* commit it; or state the limit, and warn.
 - *Kind:* a heartbeat that shares a lock with the work.
 
-The cause and the proposed fix come from reading a5a6928b.
-
 ## Fix
 
-None has been tried yet. The worker logs a warning when its interpreter has been blocked for over 2 s.
+A Python worker has gRPC send an HTTP/2 ping every 400 ms. gRPC's own threads do that, without the interpreter's lock. A gateway counts any bytes on a connection that has only one stream as word from its client.
+A process that is paused or cut off sends no pings, and is given up after 2 s as before. The client does not count the time for which it was blocked as its gateway's silence.
+
+An old grpcio reads a ping's answer only every 5 s while no Python thread runs. So the package sets `GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS`, unless it is set.
+
+**Cost:** a worker whose interpreter is blocked for good keeps its messages until its `handler_timeout`, like one whose handler hangs. It needs a new client and a new gateway, with no HTTP/2 proxy between them.
+Node runs HTTP/2 on its event loop, so TypeScript keeps its documented limit of 2 s.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/reports/python-handler-starves-its-heartbeat.sh).
+`test_a_handler_may_keep_the_interpreters_lock_for_longer_than_a_lease`, in `clients/test`. [Its script](../../testing/repro/reports/python-handler-starves-its-heartbeat.sh) passes.

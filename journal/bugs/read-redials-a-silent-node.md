@@ -1,6 +1,6 @@
 # read-redials-a-silent-node
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,11 @@
 - **Effect:** `braid read` of 20 MB takes 57 to 78 s, and not 4. Each page has one chance in three of waiting 2 s.
 - **Runs:** 2 of 2. **Control:** with the node only killed, 4.7 s.
 - **Cause:** each page is a new `Call` (`BlockingAdmin.java:343`), which starts at a random seed (`Call.java:67`).
-- **Fix:** let an `Admin` start at the node that last answered for that log.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+A client's calls remember for 30 s which addresses were silent (`SilentNodes`), and start at another seed.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/record/read-redials-a-silent-node).
+`SilentNodesTest`. In [its script](../../testing/repro/record/read-redials-a-silent-node) the read now takes 5.1 s, against 3.1 s with every node up.

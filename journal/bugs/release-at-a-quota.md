@@ -1,6 +1,6 @@
 # release-at-a-quota
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: seed 9,002,524, on 73131e1f
 
@@ -18,11 +18,12 @@ A dead-letter topic keeps everything, so a replay frees no room. A quota that an
 
 ## Fix
 
-None. Raise the dead-letter topic's quota, or give its disks room. `BraidTopicNearQuota` warns at 80%.
+A replay that has delivered all its dead letters, and has waited 3 s for more, ends. In the same command its slice goes back to the first message that was not copied, which retention has kept. The rest then come from the lane, sealed or not, and need no room.
 
-- Exempting a released sub-key from the limit would let its whole backlog onto disks that are nearly full, and stop other topics.
-- Replaying the rest from the lane itself needs no room. It needs a slice to go back for one sub-key, also in a sealed lane, which was too large a change for the last hour.
+Exempting a released sub-key from the limit would have let its whole backlog onto disks that are nearly full. A bounded allowance would have left the stop for any larger backlog.
+
+**Cost:** those messages are never in the dead-letter topic. No format changed.
 
 ## Test
 
-`ReleaseTest.aReleaseNeedsNoRoomForMoreDeadLetters`. Beside it, `aReleaseThatWaitedForRoomDeliversEveryMessage` raises the quota. The seeds do not excuse this stop, so one that meets it fails.
+`ReleaseTest.aReleaseNeedsNoRoomForMoreDeadLetters`, and `norInASealedLane`.

@@ -1,6 +1,6 @@
 # search-behind-a-cut-link
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester of a5a6928b (a model)
 
@@ -11,14 +11,11 @@
 - **Effect:** 4 to 6 producers of 12 wait 60 s, and stop with `DEADLINE_EXCEEDED`. All their messages were stored. 3 of 3.
 - **Control:** no cut. All were answered in 3.3 s.
 - **Cause:** the search cannot go round the cut. Its only seed is its own node (`GatewayPorts.java:34`), and its calls end before a tunnel is tried (`LaneSearch.java:43`, `Call.java:24,97`). It gives up only after 128 calls (`LaneSearch.java:130`). Meanwhile `working` keeps the client there (`ProduceStream.java:196`).
-- **Fix:** read through another node, and say `working` only while reads succeed.
-
-The cause and the proposed fix come from reading a5a6928b.
 
 ## Fix
 
-None has been tried yet.
+A gateway's calls share a memory of the nodes that were silent (`SilentNodes`). The next call to such a node goes through a tunnel at once. A stream says `working` only if its search has had an answer within 2 s.
 
 ## Test
 
-`OpenBugsIT` runs [its script](../../testing/repro/gateways/search-behind-a-cut-link).
+`SilentNodesTest`. In [its script](../../testing/repro/gateways/search-behind-a-cut-link) no producer stops. Ten were answered in 1.8 s, and the two behind the cut in 5.9 s, which includes the time for which the script drops all receipts.

@@ -49,7 +49,6 @@ class OpenBugsIT {
       sometimes = true,
       cases = {
         "client-reaches-the-original",
-        "commands-starve-retention",
         "parked-sub-keys-slow-a-split",
         "replay-crawls-after-a-merge"
       })

@@ -142,7 +142,8 @@ final class ReplaySender extends SliceSender {
 
   /** The dead-letter topic may be full. Another parked sub-key must not get ahead of its slice. */
   private boolean waitsInVain() {
-    return context.nanos() - hadLettersAt > COPY_PATIENCE_NANOS && groupLane.parkedIn(range).size() == 1;
+    return context.nanos() - hadLettersAt > COPY_PATIENCE_NANOS
+        && groupLane.parkedIn(range).size() == 1;
   }
 
   /** The slice goes back for any messages that were not copied, since the lane still has those. */
@@ -152,8 +153,11 @@ final class ReplaySender extends SliceSender {
         this,
         planned -> {
           List<Slice> slices =
-              planned.slices().stream().map(it -> new Slice(it.grant(), it.range(), copiedTo, it.worker())).toList();
-          var reslice = new Command.Reslice(planned.lane(), planned.group(), planned.grants(), slices);
+              planned.slices().stream()
+                  .map(it -> new Slice(it.grant(), it.range(), copiedTo, it.worker()))
+                  .toList();
+          var reslice =
+              new Command.Reslice(planned.lane(), planned.group(), planned.grants(), slices);
           return groupLane.with(reslice, new Parking.Unpark(parkedId));
         },
         () -> {});

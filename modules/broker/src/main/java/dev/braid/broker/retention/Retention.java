@@ -1,6 +1,5 @@
 package dev.braid.broker.retention;
 
-import java.util.function.LongSupplier;
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -63,7 +63,8 @@ final class Retention {
         context.lanes().all().stream()
             .filter(lane -> lane.birth().knownVersion() <= catalog.version())
             // A change that is on its way may keep more, so it is worth waiting for.
-            .filter(lane -> context.metadata().topicVersion(lane.info().topic()) <= catalog.version())
+            .filter(
+                lane -> context.metadata().topicVersion(lane.info().topic()) <= catalog.version())
             .collect(
                 Collectors.groupingBy(
                     lane -> lane.info().topic(), TreeMap::new, Collectors.toList()));

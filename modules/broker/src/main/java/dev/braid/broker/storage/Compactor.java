@@ -364,7 +364,9 @@ public final class Compactor {
         .filter(it -> isDue(it.getValue()) && copyBytes(it.getKey()) <= available)
         .max(
             Comparator.comparingDouble(
-                it -> (double) (it.getValue().garbageBytes + it.getValue().commandBytes) / it.getValue().retainedBytes))
+                it ->
+                    (double) (it.getValue().garbageBytes + it.getValue().commandBytes)
+                        / it.getValue().retainedBytes))
         .map(Map.Entry::getKey)
         .map(it -> new Compaction.Plan(it.number(), it.span(), List.of(it)));
   }

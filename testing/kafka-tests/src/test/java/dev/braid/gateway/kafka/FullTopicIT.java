@@ -28,9 +28,9 @@ class FullTopicIT {
     String payments = CLUSTER.newTopic(1);
     List<KafkaProducer<String, String>> waiting = new ArrayList<>();
     try {
-      while (waiting.size() < 60) {
+      while (waiting.size() < 40) {
         waiting.add(producer());
-        for (int i = 0; i < 2; i++) {
+        for (int i = 0; i < 5; i++) {
           var _ = waiting.getLast().send(new ProducerRecord<>("clicks", "merchant", LARGE));
         }
         try (var payer = producer()) {

@@ -23,7 +23,8 @@ class BusyCatalogTest {
   private static final TopicSettings FIXED = TopicSettings.DEFAULT.withSplitting(false);
 
   private final SimCluster cluster =
-      SimCluster.start(3, new LogSettings(SEGMENT, 32_768, 4 << 20, 100 << 20, 4 << 20, false), Tuning.DEFAULT);
+      SimCluster.start(
+          3, new LogSettings(SEGMENT, 32_768, 4 << 20, 100 << 20, 4 << 20, false), Tuning.DEFAULT);
   private final SimAdmin admin = cluster.admin();
   private int alters;
 

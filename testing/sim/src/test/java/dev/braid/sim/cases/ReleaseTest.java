@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Position;
@@ -140,6 +139,20 @@ class ReleaseTest {
   }
 
   @Test
+  void norInASealedLane() {
+    LaneInfo lane = shop.startingLanes.getFirst();
+    List<Sent> uncopied = parkAtTheQuota(lane);
+    shop.admin.split(lane.id(), 2);
+    List<Sent> inChild = shop.merchant("shop").ofOneOrder("bad").burst(3).sends();
+    assertThat(release(lane)).isEqualTo(new Result.Done());
+    shop.run(30);
+
+    assertThat(uncopied).allMatch(ledger::hasHandled);
+    assertThat(inChild).allMatch(ledger::hasHandled);
+    shop.close();
+  }
+
+  @Test
   void aReleaseNeedsNoRoomForMoreDeadLetters() {
     assertThat(releaseAtTheQuota()).allMatch(ledger::hasHandled);
   }
@@ -155,16 +168,21 @@ class ReleaseTest {
     shop.close();
   }
 
-  /** Returns the order's messages that came after the dead-letter topic had filled. */
   private List<Sent> releaseAtTheQuota() {
     LaneInfo lane = shop.startingLanes.getFirst();
+    List<Sent> later = parkAtTheQuota(lane);
+    assertThat(release(lane)).isEqualTo(new Result.Done());
+    shop.run(30);
+    return later;
+  }
+
+  /** Returns the order's messages that came after the dead-letter topic had filled. */
+  private List<Sent> parkAtTheQuota(LaneInfo lane) {
     park(lane, 2);
     limitDeadLetters(1);
     shop.run(2);
     List<Sent> later = shop.merchant("shop").ofOneOrder("bad").burst(3).sends();
     shop.run(2);
-    assertThat(release(lane)).isEqualTo(new Result.Done());
-    shop.run(30);
     return later;
   }
 
