@@ -16,7 +16,7 @@
 
 A batch is answered early if its topic's writer has stored any record since the request came. Its retry [is read](huge-kafka-batch-at-a-quota.md) even when the gateway's memory is full.
 
-With only that, 239 batches were answered in 120 s: they filled the gateway's memory, so that no client could connect or get metadata. Batches now leave a quarter of what they hold, and in one run on three cores all 240 took 61 s.
+With only that, 239 batches were answered in 120 s: they filled the gateway's memory, so that no client could connect or get metadata. Batches then left a quarter of what they held ([now half](full-topic-fills-the-gateway.md)), and in one run on three cores all 240 took 61 s.
 That is still slower than the control. A batch that waits for memory is not answered, so its client times out, and backs off for up to 10 s.
 
 ## Cost

@@ -49,10 +49,12 @@ class _AnyProducer:
     def __init__(self, cluster: Cluster, topic: str, name: str | None, options: ProducerOptions | None) -> None:
         self._loop = asyncio.get_running_loop()
         self._sender = Sender(cluster, topic, name, options, _dispatcher())
+        self._sends = 0
 
     def _send(self, number: int | None, message: Message) -> asyncio.Future[Receipt]:
         future: asyncio.Future[Receipt] = self._loop.create_future()
         self._sender.send(number, message, future)
+        self._sends += 1
         return future
 
     async def drain(self) -> None:
@@ -68,8 +70,9 @@ class _AnyProducer:
         """Waits for every send, even those made meanwhile, and then stops. Raises a SendError if any has failed."""
         self._sender.begin_closing()
         try:
-            await self.flush()  # Even if it is idle, since callbacks may be waiting for the loop.
-            while not self._sender.close_if_idle():
+            flushed = -1  # An answered send's callbacks may be waiting for the loop. They run before a flush returns.
+            while flushed < self._sends or not self._sender.close_if_idle():
+                flushed = self._sends
                 await self.flush()
         finally:
             self.abort()

@@ -222,6 +222,21 @@ class ClientTest(unittest.TestCase):
         asyncio.run(main())
         self.assertEqual([it.result().status for it in sends], [Status.STORED] * 10)
 
+    def test_close_waits_for_callbacks_that_a_busy_loop_has_yet_to_run(self):
+        def chain(producer):
+            sends.append(producer.send(PAYMENT))
+            time.sleep(0.3)  # It is answered meanwhile.
+            if len(sends) < 5:
+                sends[-1].add_done_callback(lambda _: chain(producer))
+
+        async def main():
+            async with braid.aio.Producer(CLUSTER, self.topic) as producer:
+                chain(producer)
+
+        sends = []
+        asyncio.run(main())
+        self.assertEqual([it.result().status for it in sends], [Status.STORED] * 5)
+
     def test_a_client_keeps_to_its_topic_and_group_when_it_reconnects(self):
         def delete_group(batch):
             link.sockets[-1].shutdown(socket.SHUT_RDWR)

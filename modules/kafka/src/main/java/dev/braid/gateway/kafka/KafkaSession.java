@@ -202,21 +202,24 @@ final class KafkaSession {
       for (PartitionProduceData partition : topic.partitionData()) {
         response.hold(RESULT_BYTES + topic.name().length());
         TopicWriter.Listener result = results.expect(topic.name(), partition.index());
-        batches.add(new Undecoded(topic.name(),
-            () -> {
-              if (!writers.containsKey(topic.name()) && !connection.hasRoomForABatch()) {
-                return false;
-              }
-              BatchDecoder decoder = new BatchDecoder(thread.decompressor);
-              try {
-                TopicWriter writer = writerOf(request, topic.name(), partition.index());
-                return write(writer, batchOf(partition, isWhole), decoder, timeoutNanos, result);
-              } catch (Rejection rejection) {
-                connection.penalise(decoder.costBytes());
-                result.onRejected(rejection);
-                return true;
-              }
-            }));
+        batches.add(
+            new Undecoded(
+                topic.name(),
+                () -> {
+                  if (!writers.containsKey(topic.name()) && !connection.hasRoomForABatch()) {
+                    return false;
+                  }
+                  BatchDecoder decoder = new BatchDecoder(thread.decompressor);
+                  try {
+                    TopicWriter writer = writerOf(request, topic.name(), partition.index());
+                    return write(
+                        writer, batchOf(partition, isWhole), decoder, timeoutNanos, result);
+                  } catch (Rejection rejection) {
+                    connection.penalise(decoder.costBytes());
+                    result.onRejected(rejection);
+                    return true;
+                  }
+                }));
       }
     }
     results.endOfRequest();
