@@ -69,7 +69,7 @@ final class ReadBacks {
   /**
    * Of an append that the log's watermarks cover. Empty until enough has been read.
    *
-   * @param rises whether the search may end at a lower number, since no copier can have stored it
+   * @param rises whether the search may end at a lower number, since its own is known to be taken
    */
   Optional<Comparison> compare(LaneInfo lane, Append append, boolean rises) {
     Key key = new Key(lane.id(), append.producer);

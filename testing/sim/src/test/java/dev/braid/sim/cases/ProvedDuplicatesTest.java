@@ -112,6 +112,21 @@ class ProvedDuplicatesTest {
   /** A mirror or a restore stores one source lane's rows ahead of another's, with no watermarks. */
   @Test
   void aCopiedRowIsFoundBehindLowerNumbers() {
+    restoreRowsBelow600();
+    assertThat(copy("outbox").sendRows(700, 701)).containsExactly(STORED);
+    assertThat(copy("outbox").sendRows(550, 560)).containsOnly(DUPLICATE);
+    assertThat(copy("outbox").sendRows(650, 651)).containsExactly(CONFLICT);
+  }
+
+  @Test
+  void aCopiedRowIsFoundBehindALowerOneThatWasStoredAgain() {
+    restoreRowsBelow600();
+    copy("outbox").sendRows(540, 541);
+    copy("outbox").sendRows(600, 610);
+    assertThat(copy("outbox").sendRows(541, 610)).containsOnly(DUPLICATE);
+  }
+
+  private void restoreRowsBelow600() {
     String restoring = TOPIC + TopicInfo.RESTORING;
     admin.createTopic(restoring, 1, BY_HAND);
     cluster.world().runFor(2 * SECOND);
@@ -123,10 +138,6 @@ class ProvedDuplicatesTest {
             .toList();
     admin.call(new Operation.ImportRecords(lane.id(), 0, records));
     admin.call(new Operation.FinishRestore(TOPIC, lane.topic()));
-
-    assertThat(copy("outbox").sendRows(700, 701)).containsExactly(STORED);
-    assertThat(copy("outbox").sendRows(550, 560)).containsOnly(DUPLICATE);
-    assertThat(copy("outbox").sendRows(650, 651)).containsExactly(CONFLICT);
   }
 
   @Test
@@ -135,7 +146,10 @@ class ProvedDuplicatesTest {
     copy("earlier").sendRows(0, 10);
     cluster.world().runFor(120 * SECOND);
     sendAllBut50("outbox");
-    assertThat(copy("outbox").sendRows(50, 51)).containsExactly(CONFLICT);
+    NamedCopy prompt = copy("outbox");
+    prompt.isReplaying = true;
+    assertThat(prompt.sendRows(50, 51)).containsExactly(UNKNOWN);
+    assertThat(prompt.complaint).contains("seems to have been skipped");
 
     admin.move(lane.id(), lane.log() % 3 + 1);
     NamedCopy late = copy("outbox");
