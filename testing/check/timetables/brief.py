@@ -139,7 +139,7 @@ def copy_under_faults(s: Any, start: Callable[[str], Any], fail_copy: Callable[[
     s.fact("O3", s.clients["copier0"].poll() is None, "a copier did not outlast the failure of its copy")
     s.kill_clients("copier0")
     fail_copiers(s, start)
-    s.command("consume brief --group sought --count 1")
+    s.command("consume brief --group sought --count 1 --json")
     asked = s.now()
     s.command("group seek brief sought --to beginning")
     sleep(4)
