@@ -22,4 +22,10 @@ Two more threads in the client, and four more lines in `kcat -L`.
 
 ## Test
 
-`BrokersIT.librdkafkaIsGivenAnotherIdByEachNodeAndHangsUpOnTheRest`, and those timetables.
+`BrokersIT.librdkafkaIsGivenAnotherIdByEachNodeAndHangsUpOnTheRest`, and those timetables. These are their longest waits, from one run for each cell:
+
+| timetable | a5a6928b | since, on five cores | since, on three overloaded ones |
+| --- | ---: | ---: | ---: |
+| `kafka` | 10.2 s | 4.1 s | 7.1 s |
+| `kafka_python` | 9.9 s | 3.7 s | 8.4 s |
+| `kafka_cut` | 5.3 s | 4.4 s | 4.9 s |

@@ -24,7 +24,9 @@ It then dialled that node again. The rest was not traced. With default timeouts 
 
 ## Fix
 
-None. A frozen node can tell its clients nothing, and Kafka's protocol lets no other node speak first.
+The waits after kills, and across faults, fit [a backoff that is now fixed](dead-nodes-backoff-delays-librdkafka.md). With timeouts of 1 s, one run since on five cores had no wait over 4.1 s at a freeze.
+
+The client's timeouts remain. A frozen node can tell its clients nothing, and Kafka's protocol lets no other node speak first.
 
 ## Test
 

@@ -126,6 +126,26 @@ class SequencesIT {
   }
 
   @Test
+  void soItIsIfItsFirstBatchWasGivenUp() throws IOException {
+    try (RawClient unheard = connect(1);
+        RawClient renumbers = connect(2)) {
+      unheard.produce(topic, one(0, 0, "a"), one(0, 1, "b"), one(0, 2, "c"));
+      assertThat(renumbers.retry(topic, one(1, 1, "c"))).containsExactly(PRODUCER_FENCED);
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void anEpochThatHasBegunGoesOnAtAnotherGateway() throws IOException {
+    try (RawClient first = connect(1);
+        RawClient next = connect(2)) {
+      first.produce(topic, one(1, 0, "a"));
+      assertThat(next.retry(topic, one(1, 1, "b"))).containsExactly(NONE);
+    }
+    assertThat(cluster.storedValues(topic)).containsExactly("a", "b");
+  }
+
+  @Test
   void aNewEpochIsTakenIfItCanRepeatNothing() throws IOException {
     try (RawClient first = connect(1);
         RawClient retries = connect(2)) {
