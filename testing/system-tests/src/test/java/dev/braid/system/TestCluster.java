@@ -69,7 +69,11 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
 
   /** With TLS and rules. The test's own client is the admin. */
   Authority startSecure(int nodes, Map<String, String> settings) {
-    processes = LocalCluster.found(folder, nodes, Launch.DEFAULT.withSettings(settings), true);
+    return startSecure(nodes, Launch.DEFAULT.withSettings(settings));
+  }
+
+  Authority startSecure(int nodes, Launch launch) {
+    processes = LocalCluster.found(folder, nodes, launch, true);
     Authority authority = processes.authority().orElseThrow();
     braid = connect(authority.client(Authority.ADMIN));
     admin = braid.admin();
