@@ -8,6 +8,10 @@ Each limit that the bug pages, tests, journal or manual of a5a6928b admitted, an
 | presumed-duplicate-is-not-stored | producers | fixed | [Its page](bugs/presumed-duplicate-is-not-stored.md) |
 | newer-row-first-after-a-promotion | producers | fixed, for its false "not written" | `ProvedDuplicatesTest.aCopiedRowIsFoundBehindLowerNumbers`: a copied row is a duplicate, and an uncopied one a true conflict, which can be sent under a higher number |
 | kafka-renumbers-as-in-kafka | Kafka port | fixed | [kafka-delivery-timeout-repeats](bugs/kafka-delivery-timeout-repeats.md) |
+| deposed-leader-writes-no-audit-line | limits | fixed | [Its page](bugs/deposed-leader-writes-no-audit-line.md) |
+| jvm-crash-in-append-entry | limits | fixed | [Its page](bugs/jvm-crash-in-append-entry.md) |
+| heap-beyond-the-budget | limits | fixed for the indexes of inherited replicas | `SmallMessagesTest.itClosesSoonerOnNodesThatHaveInheritedReplicas`. In one run of `FloodsIT`, no kind of request ended a node of 128 MiB. Inherited or uneven lanes, and crowds of connections, were not tried |
+| upgrade-on-a-full-disk | limits | not shown | One node of a5a6928b was stopped, and its disk filled to the last byte. The new release then waited for room, as the old one did. Restarted with room, it raised its format, and had its message |
 | revoked-while-idle | producers | fixed | [Its page](bugs/revoked-while-idle.md) |
 | parked-before-the-archive | copies | fixed | [its page](bugs/parked-before-the-archive.md) |
 | archive-cut-short-unseen | copies | fixed | [its page](bugs/archive-cut-short-unseen.md) |

@@ -24,7 +24,7 @@ Each single way that was known to fill the default heap is closed: [deduplicatio
 - Lanes give way to deduplication that came first. Each heartbeat says what the node's heap has left for lanes (`HeapBudget.laneBytes`), and the controller refuses a topic or a group that some node has no room for (`NodeUses`). A leader refuses splits by the same figure (`LaneRoom`).
 - The cluster's limit on lanes follows its nodes, and not its logs, which outlast a drain. A drain that would leave too little room is refused.
 
-**What no budget covers.** Nodes that are lost leave their replicas to the others, whatever those hold. A fifth of the default heap is set aside for indexes, which is enough for floods of tiny messages in three logs, and not in more. A node's lanes are estimated from the cluster's, as if they were spread evenly. Connections are limited only by their number.
+**What no budget covers.** Nodes that are lost leave their replicas to the others, whatever those hold. A node's lanes are estimated from the cluster's, as if they were spread evenly. Connections are limited only by their number.
 
 A real node bears the estimate out. With 2.4 million producers it held 347 MiB after a full collection, and 469 MiB once it also had 23,900 lanes with two groups. It lived, but the copies of a checkpoint and full indexes would take 200 more.
 

@@ -11,7 +11,7 @@ The test scraped `/metrics` of three nodes, about 10 s after their start and dur
 ## Cause
 
 Not found. The port closes a connection after 90 s, and the test's client retries once. So two requests in a row probably hung in `Console.answer`.
-That they both hung suggests a lock, such as that of a class which is being initialized.
+That they both hung suggests a lock, such as that of a class which is being initialized. It was no uncaught `Error`, since that halts the node; nor a stuck loop, which is answered in 2 s.
 
 ## Fix
 

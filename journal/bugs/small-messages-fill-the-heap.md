@@ -16,7 +16,7 @@ One producer sends small messages to every log, on nodes that each have nine rep
 
 ## Fix
 
-A leader also closes a segment once it has 262,144 messages, or fewer if `logs-per-node` is over 3 (`OpenSegment.isFull`). So a node's indexes take about 113 MB at most, whatever the messages' size and `segment-bytes` are, while it has its usual share of replicas.
+A leader also closes a segment once it has 262,144 messages, or fewer if a node of its log has over nine replicas (`OpenSegment.isFull`). So a node's indexes take about 113 MB at most, whatever the messages' size and `segment-bytes` are.
 
 ## Cost
 

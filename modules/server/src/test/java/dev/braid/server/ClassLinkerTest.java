@@ -2,6 +2,8 @@ package dev.braid.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.microraft.impl.log.RaftLog;
+import io.microraft.model.impl.log.DefaultLogEntryOrBuilder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -34,11 +36,34 @@ class ClassLinkerTest {
         .contains(WARNING, "linked");
   }
 
+  static final class Appender {
+    public static void main(String[] unused) {
+      RaftLog.create(16).appendEntry(new DefaultLogEntryOrBuilder().setIndex(1).setTerm(1).build());
+    }
+  }
+
+  @Test
+  void theFlagsKeepTheCompilerFromAMethodThatHasCrashedIt() throws IOException {
+    assertThat(
+            outputOf(
+                Appender.class,
+                "@src/main/resources/dev/braid/server/node.options",
+                "-Xcomp",
+                "-XX:CompileCommand=compileonly,io.microraft.impl.log.RaftLog::*",
+                "-XX:+PrintCompilation"))
+        .contains("RaftLog::create (")
+        .doesNotContainPattern("b +4 +\\S+RaftLog::appendEntry");
+  }
+
   private static String outputWith(String... flags) throws IOException {
+    return outputOf(Linker.class, flags);
+  }
+
+  private static String outputOf(Class<?> main, String... flags) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of(flags));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Linker.class.getName()));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
     Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
     return new String(jvm.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
   }

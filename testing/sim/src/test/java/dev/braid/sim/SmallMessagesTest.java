@@ -12,6 +12,8 @@ import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Files;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.SimDisk;
@@ -29,6 +31,21 @@ class SmallMessagesTest {
     save(cluster, 300_000);
 
     assertThat(largestIndexBytes(cluster)).isBetween(1L, MOST_INDEX_BYTES);
+  }
+
+  /** Each node is left with twelve replicas, where its share was nine. */
+  @Test
+  void itClosesSoonerOnNodesThatHaveInheritedReplicas() {
+    SimCluster cluster =
+        SimCluster.start(
+            4,
+            LogSettings.DEFAULT,
+            new Tuning(3, 4_000_000, 80_000, 40 << 20, 30_000, 120_000, 30_000, 256 << 20));
+    cluster.admin().call(new Operation.DrainNode(4, true), Result.Done.class);
+    cluster.world().runFor(60 * SECOND);
+    save(cluster, 300_000);
+
+    assertThat(largestIndexBytes(cluster)).isBetween(1L, MOST_INDEX_BYTES * 9 / 12);
   }
 
   /** A merge holds the index of its result on the heap. */

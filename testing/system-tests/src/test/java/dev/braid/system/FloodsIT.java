@@ -1,11 +1,10 @@
 package dev.braid.system;
 
-import dev.braid.protocol.codec.Format;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.ProducerOptions;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;

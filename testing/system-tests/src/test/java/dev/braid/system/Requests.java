@@ -1,8 +1,8 @@
 package dev.braid.system;
 
-import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.LaneInfo;

@@ -37,11 +37,16 @@ public final class AuditLog {
 
   /** Every one is logged. */
   public static void onChange(String principal, Connection from, Operation operation) {
-    LOG.info(
-        "AUDIT: {} at {} did {}",
-        principal.isEmpty() ? "a client" : principal,
-        from,
-        printable(operation.toString()));
+    write(lineOf(principal, from, "did", operation));
+  }
+
+  static String lineOf(String principal, Connection from, String verb, Operation operation) {
+    String who = principal.isEmpty() ? "a client" : principal;
+    return who + " at " + from + " " + verb + " " + printable(operation.toString());
+  }
+
+  static void write(String line) {
+    LOG.info("AUDIT: {}", line);
   }
 
   /**

@@ -330,7 +330,9 @@ final class RuleAuthorizer implements Authorizer {
                       needQuota(
                           access.metadata().lineage().lane(it.lane()).map(LaneInfo::topic),
                           it.records().stream().mapToInt(each -> each.length).sum()));
-      case Operation.SetRole it -> need(Action.ADMINISTER, it.topic());
+      case Operation.SetRole it ->
+          need(Action.ADMINISTER, it.topic())
+              .or(() -> need(Action.ADMINISTER, it.role().nameOf(it.topic(), it.tag())));
       case Operation.FollowGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.WriteStandby it ->
           need(Action.ADMINISTER, it.topic())

@@ -2,6 +2,7 @@ package dev.braid.broker.controller;
 
 import static dev.braid.protocol.Invariant.check;
 
+import dev.braid.broker.access.OpenCommands;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fork;
@@ -54,6 +55,7 @@ public final class Controller implements StateMachine {
       @AddedLater List<LastChanges.Image> lastChanges) {}
 
   private final NodeContext node;
+  private final OpenCommands commands = new OpenCommands();
   private final Replica replica;
   private final Restarts restarts;
   private final Runnable onNews;
@@ -143,6 +145,10 @@ public final class Controller implements StateMachine {
       Consumer<Result> committed,
       Consumer<Result> done) {
     leader.perform(operation, ticket, tenant, committed, done);
+  }
+
+  public OpenCommands commands() {
+    return commands;
   }
 
   /** Only while it leads. */
@@ -258,6 +264,7 @@ public final class Controller implements StateMachine {
 
   @Override
   public void onDeposed() {
+    commands.onDeposed();
     leader.onDeposed();
     leader = null;
   }

@@ -229,6 +229,7 @@ final class TopicQuotas {
       byTopic.values().forEach(usage -> reviewBaseline(usage, context.replica().quorumBytes()));
       heap = smallestHeap();
       mostReplicas = countMostReplicas();
+      context.proposals().setMostReplicas(mostReplicas);
       laneBytes = LaneCount.of(context.lanes().all()).heapBytes();
     }
     shares = divideRoom();

@@ -11,13 +11,12 @@ import java.util.TreeMap;
 public final class OpenSegment {
   /**
    * A replica keeps the index of this segment and of the one before on the heap, at 24 bytes a
-   * message. With this many in each segment of a node's share of the logs, that is 113 MB for the
-   * node's three replicas of each.
+   * message. With this many in the open segments of a node's replicas, that is 113 MB.
    */
-  private static final int MESSAGES_PER_NODE = 3 << 18;
+  private static final int MESSAGES_PER_NODE = 9 << 18;
 
-  /** Fewer logs on a node get no more each, since it may have to take on another's. */
-  private static final int FEW_LOGS = 3;
+  /** Fewer replicas on a node get no more each, since it may have to take on another's. */
+  private static final int FEW_REPLICAS = 9;
 
   private static final int INDEX_BYTES_PER_MESSAGE = 24;
 
@@ -70,9 +69,9 @@ public final class OpenSegment {
         .toList();
   }
 
-  /** Whether its index takes all the heap that it may. */
-  public boolean isFull(int logsPerNode) {
-    return messages >= MESSAGES_PER_NODE / Math.max(FEW_LOGS, logsPerNode);
+  /** Whether its index takes all the heap that it may, on a node with so many replicas. */
+  public boolean isFull(int replicas) {
+    return messages >= MESSAGES_PER_NODE / Math.max(FEW_REPLICAS, replicas);
   }
 
   /**

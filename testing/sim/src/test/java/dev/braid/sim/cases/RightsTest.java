@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rights and quotas hold by whichever way a request comes. */
 class RightsTest {
@@ -126,6 +128,72 @@ class RightsTest {
     }
 
     assertThat(results).containsOnlyOnce(new Result.Written());
+  }
+
+  /** Its promotion would leave it with the name of a standby of pay. */
+  @Test
+  void noChangeOfRoleTakesATopicOutOfItsRule() {
+    RawClient.enforce(cluster, "allow admin administer *", "allow team administer pay.*");
+    String name = "pay.standby-00000001.standby-00000002";
+    cluster.admin().createTopic(name, 1, BY_HAND);
+    int id = cluster.admin().openLanes(name).getFirst().topic();
+    List<Reply> replies = new ArrayList<>();
+    RawClient team = new RawClient(cluster, "team", cluster.leaderOf(Ids.CONTROLLER_LOG));
+    team.onReply = replies::add;
+
+    team.greet().send(new Request.Call(1, new Operation.SetRole(name, id, TopicRole.PRIMARY, 0)));
+    cluster.world().runFor(Clock.SECOND);
+
+    assertThat(replies.getLast())
+        .asString()
+        .contains("may not administer topic pay.standby-00000001");
+  }
+
+  /** The leader hears nothing more once it has the command, and the caller does not retry. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommandIsAuditedThoughItsLeaderIsDeposed(boolean isOnALane) {
+    cluster.admin().createTopic("pay", 1, BY_HAND);
+    LaneInfo lane = cluster.admin().openLanes("pay").getFirst();
+    cluster.world().runFor(10 * Clock.SECOND);
+    RawClient.enforce(cluster, "allow admin administer *", "allow team administer pay");
+    List<String> lines = new ArrayList<>();
+    cluster.world().watch((_, line) -> lines.add(line));
+    SimNode leader = cluster.leaderOf(isOnALane ? lane.log() : Ids.CONTROLLER_LOG);
+    Operation command =
+        isOnALane ? new Operation.SplitLane(lane.id(), 2) : new Operation.DeleteTopic("pay");
+    Runnable deafen =
+        () ->
+            cluster
+                .nodes()
+                .forEach(it -> cluster.world().network().cut(it.machine(), leader.machine()));
+    if (isOnALane) {
+      cluster.aim().atLogLine("sealing", _ -> deafen.run());
+    } else {
+      cluster
+          .aim()
+          .atRequest(Request.Call.class, it -> it.ticket().isPresent())
+          .then(_ -> deafen.run());
+    }
+    RawClient team = new RawClient(cluster, "team", leader);
+    team.onReply =
+        reply -> {
+          if (reply instanceof Reply.Answer answer
+              && answer.result() instanceof Result.Issued issued) {
+            team.send(new Request.Call(2, command, Optional.of(issued.ticket())));
+          }
+        };
+
+    team.greet().send(new Request.Call(1, command));
+    cluster.world().runFor(15 * Clock.SECOND);
+    cluster.world().network().heal();
+    cluster.awaitWhole();
+
+    assertThat(cluster.admin().view().openLanes(lane.topic()))
+        .map(LaneInfo::id)
+        .doesNotContain(lane.id());
+    assertThat(lines)
+        .anyMatch(it -> it.startsWith("AUDIT: team") && it.endsWith("may have done " + command));
   }
 
   @Test
