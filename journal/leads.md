@@ -11,6 +11,7 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | producers | With three clusters of `record/mix.py` on four cores, two runs ended with named sends that had no answer. In one, 136 sends failed for good as unknown, past a producer window of 20 s |
 | copies | An older relaxed group that is named like a mirror's is left behind by a switch, which names it |
 | reads | Each read at a lane's end commits an entry, which may use up a full disk's reserve |
+| nodes | `MembersCheck` counts a restart only once it has an epoch. A replica that was cut off may serve beside one retired disk, while a second has testified and has yet to take one |
 | nodes | Once, with `node/directory` unopenable on all five nodes, one ignored the controller's node as newer |
 | switches | On busy cores, `mirror switch --wait 12s` ran for 100 to 300 s, in `Tracker.settled`. Once, a worker was wrongly told that its group was deleted |
 | rollbacks | An incomplete final copy ends with 70, not 2. Once, a read just after "now has all its messages" lacked 17 copies |
@@ -27,4 +28,4 @@ These scripted tests pass on the default seed, and fail on a5a6928b with another
 
 The set-up of `LostChangeTest` failed on one commit, and passed on later ones. It was not traced.
 
-`LostNewsIT` passed on a5a6928b, and now two of its cases could not set up. In `lost-with-the-controller nodes`, no message reached an added node's log in ten tries. In `log-reopens-without-a-node`, no message was saved after the rollback. Either may be a regression.
+`lost-with-the-controller nodes`, of `LostNewsIT`, once missed its set-up ten times in a row. It needs a split to choose an added node's log, and a split takes the logs that answer first, as on a5a6928b. It set up at the first try on quiet cores, and at the third on crowded ones.
