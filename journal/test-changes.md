@@ -1295,3 +1295,23 @@ A model that wrote none of these read them.
 | `ConsumeIT`'s retrying program, `small-reasons.sh` | `--idle 20s`; no automatic splitting of a topic that is split by hand | As strict. All must still be handled, and the split must still succeed |
 
 Afterwards the six marks that depend on a seed lost `sometimes`, `CurrentAnswersTest` watches for 3 s, `GuardedDeleteTest` wants the topic to survive, and `StandbyTest` has a case with no wait. The reader has not seen those changes. Its other requests are open.
+
+## From 85eb9420 to 059892df, and the check's A1
+
+A1 was tried with planted damage. The rest was read, not run.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `LostNewsIT` | Left out of CI after two cases could not set up | **Weaker.** It guards fixed losses. Put it back, or all but the untraced case `lost-with-the-controller nodes` |
+| `LastReleaseIT` | No automatic splitting until the raise | **Weaker.** The workload changed after a failure, and mixed releases never reshape by themselves. Add a loaded topic with default settings that is not merged by hand |
+| `WriteProbes`, `Restarts` | Excuse restart-without-a-controller | **Weaker** on the 5 s, in every seed. It is narrow and marked, but a5a6928b has no such wait. Only a fix restores it. Until then, plant a like wait with the controller in reach |
+| `KnownStops` | Ignores three more kinds of stopped log | **Weaker,** though each must be whole at the end. `isNewAndAwaitsTheController` believes the replica's text, and holds if no view lists the log. Require that the log was founded after the controller stopped, and plant a violation for each kind |
+| `ProvedDuplicatesTest.aSkippedRow…` | Wants unknown, not a conflict, in a trimmed lane | As strict on J21: the answer is exact, and is no confirmation even with `replaying` |
+| `producer-made-after-a-fork` | Accepts a refusal on grpcio before 1.80 | **Weaker,** by design. The new case in `test_client.py` accepts it on any version: give it the script's bound |
+| The check's A1 | None | **Weaker than its promise.** A second `lane` row with a used ID and another log, range and parents passes, since only the first is kept. Compare them all. Log times that are all 0 pass too: require them to be positive. One group's differing time is caught |
+| `SeedsTest`, `Calls`, `SimCluster`, `SystemScenario`, `CurrentAnswersTest`, `GuardedDeleteTest`, `UnrepairedRollbackTest`, `CopiedHistoryTest`, the check's J21, every narrowed or removed mark | Fewer excuses, more assertions | Stricter. The marks of `NodesTest`, `GrowthTest`, `OversizedSaleTest` and `RepeatedSalesTest` still accept their misses |
+| `OversizedEntryTest`, `OutageOvertakes`, `frozen-copier-repeats`, `log-reopens-without-a-node.sh`, `OutboxRelayIT`, `MirrorGapsIT` | Set-ups reach the state that they test | As strict. The verdicts are unchanged. `frozen-copier-repeats` is reported to pass on a5a6928b too, so it shows no fix |
+| `StandbyTest` | The limit that a mirror now sends | As strict, with the new case for an ordinary limit |
+| `record/judge.py` | Groups letters by 28 bits, key and sub-key | As strict. Those bits hold no stamp, and a gap still fails |
+| `one-copy-drain-never-ends.py` | Accepts a refusal | As strict on the stop: it must name the cause, begin no repair, and leave the cluster healthy |
+| CI's runners, `Hunt`, `Shoppers`, `RawClient`, `clients/test`, `brief.py`, `PlantedBugsTest`, fixtures | Own cores and builds, 12 threads, secrets, batches that say 180 s for 30, two logs, JSON, new names | As strict. Seeds, assertions and the socket's 90 s are the same |
