@@ -14,7 +14,7 @@ A leader said where a lane ended without proving that it still led.
 
 ## Fix
 
-`LeadProofs` holds such a question until a later entry is committed.
+`LeadProofs` holds such a question until a later entry is committed. A full log [asks by heartbeats](reads-use-up-the-reserve.md).
 
 ## Cost
 

@@ -11,6 +11,9 @@ import java.util.function.Consumer;
  * Holds a question until the log has committed an entry that was proposed after the question came.
  * A deposed leader commits none, so the answer lacks nothing that was acknowledged before. The
  * questions that come together share one entry.
+ *
+ * <p>Entries would use up the reserve of a full disk. So a log that has no room, and nothing else
+ * to commit, proves its lead by heartbeats. Its clock then stands, so a read claims a shorter span.
  */
 final class LeadProofs {
   private static final int MAX_WAITING = 4_096;
@@ -38,9 +41,25 @@ final class LeadProofs {
     int covered = waiting.size();
     if (!proving && covered > 0) {
       proving = true;
-      // In a task of its own, since the callback runs while the entry is half applied.
-      context.proposals().hurry(Batch.NOTHING, _ -> context.schedule(0, () -> onProved(covered)));
+      if (context.proposals().isAtRest() && context.replica().availableBytes() <= 0) {
+        context.replica().proveLead(proved -> onHeard(proved, covered));
+      } else {
+        commit(covered);
+      }
     }
+  }
+
+  private void onHeard(boolean proved, int covered) {
+    if (proved) {
+      onProved(covered);
+    } else if (!context.isOver()) {
+      commit(covered);
+    }
+  }
+
+  private void commit(int covered) {
+    // In a task of its own, since the callback runs while the entry is half applied.
+    context.proposals().hurry(Batch.NOTHING, _ -> context.schedule(0, () -> onProved(covered)));
   }
 
   private void onProved(int covered) {

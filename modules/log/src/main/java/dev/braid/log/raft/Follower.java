@@ -29,6 +29,12 @@ public final class Follower {
 
   long unansweredFlow;
 
+  /** The last {@link LeadQuery}, and the term and flow number of the first request after it. */
+  long query;
+
+  int queryTerm;
+  long queryFlow;
+
   void onAppended(LogMessage.Appended appended, long now) {
     heardAt = now;
     standing = appended.standing();

@@ -71,6 +71,7 @@ final class Followers {
       return;
     }
     follower.sentAt = context.nanos();
+    noteQuery(follower, request);
     Consumer<List<byte[]>> send =
         frames ->
             context.send(
@@ -113,6 +114,26 @@ final class Followers {
             }
           });
     }
+  }
+
+  /** Our frames carry no query number, but a follower echoes the flow number, which only grows. */
+  private static void noteQuery(Follower follower, AppendEntriesRequest request) {
+    boolean isNew =
+        follower.queryTerm != request.getTerm()
+            || follower.query != request.getQuerySequenceNumber();
+    if (isNew && request.getFlowControlSequenceNumber() > 0) {
+      follower.query = request.getQuerySequenceNumber();
+      follower.queryTerm = request.getTerm();
+      follower.queryFlow = request.getFlowControlSequenceNumber();
+    }
+  }
+
+  /** The query that began before the request to which this is the answer; or 0. */
+  long queryOf(ReplicaId from, LogMessage.Appended answer) {
+    Follower it = followers.get(from);
+    return it != null && answer.term() == it.queryTerm && answer.flow() >= it.queryFlow
+        ? it.query
+        : 0;
   }
 
   /**

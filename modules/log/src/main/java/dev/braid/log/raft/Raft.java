@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 
 /**
  * One MicroRaft node, behind a narrow interface. A comment that begins "Guard" names a flaw of
@@ -190,6 +191,10 @@ public final class Raft {
     check(isAccepted(node.replicate(kind)), "a leader at rest takes an entry");
   }
 
+  public void proveLead(Consumer<Boolean> proved) {
+    LeadQuery.ask(node, it -> context.loop().execute(() -> proved.accept(it)));
+  }
+
   /** Does nothing, and returns false, while another change is uncommitted. */
   public boolean changeMembers(MemberChange.Step step, ReplicaId subject) {
     RaftGroupMembersState members = state.committedGroupMembers();
@@ -287,8 +292,9 @@ public final class Raft {
   }
 
   private void hand(ReplicaId from, LogMessage.OfRaft message, List<Entry> entries) {
+    long query = message instanceof LogMessage.Appended it ? followers.queryOf(from, it) : 0;
     RaftMessage translated =
-        Translation.incoming(context.log(), new Endpoint(from), message, entries);
+        Translation.incoming(context.log(), new Endpoint(from), message, entries, query);
     scheduler.execute(
         () -> {
           storage.arriving = entries;

@@ -41,7 +41,7 @@ final class Translation {
   }
 
   static RaftMessage incoming(
-      Integer log, RaftEndpoint from, LogMessage.OfRaft message, List<Entry> entries) {
+      Integer log, RaftEndpoint from, LogMessage.OfRaft message, List<Entry> entries, long query) {
     return switch (message) {
       case LogMessage.Append m ->
           MODEL
@@ -62,6 +62,7 @@ final class Translation {
               .setSender(from)
               .setTerm(m.term())
               .setLastLogIndex(m.lastIndex())
+              .setQuerySequenceNumber(query)
               .setFlowControlSequenceNumber(m.flow())
               .build();
       case LogMessage.Mismatched m ->

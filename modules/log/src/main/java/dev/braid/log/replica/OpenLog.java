@@ -21,6 +21,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Folder;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -333,6 +334,10 @@ final class OpenLog implements RaftOwner {
       tail.closeSoon();
     }
     raft.propose(Entry.Kind.DATA, body);
+  }
+
+  void proveLead(Consumer<Boolean> proved) {
+    raft.proveLead(proved);
   }
 
   /** Who leads, or is about to. A term that is on no disk could outrank the next leader's. */

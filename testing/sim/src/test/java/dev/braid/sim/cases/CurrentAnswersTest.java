@@ -21,17 +21,26 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An answer lacks nothing that was saved before the question, and follows the effect. */
 class CurrentAnswersTest {
   private final Shop shop = Shop.byHand(3, 1);
   private final LaneInfo lane = shop.startingLanes.getFirst();
 
-  @Test
-  void aDeposedLeaderDoesNotSayWhereALaneEnds() {
+  @ParameterizedTest(name = "its disk is full: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDeposedLeaderDoesNotSayWhereALaneEnds(boolean full) {
     SimNode old = shop.cluster.leaderOf(lane.log());
     RawClient reader = new RawClient(shop.cluster, "reader", old).greet();
     shop.run(0.1);
+    if (full) {
+      fillTheDisks();
+      locate();
+      shop.cluster.nodes().stream()
+          .filter(it -> it != old)
+          .forEach(it -> it.machine().disk().leaveFree(1L << 40));
+    }
     old.machine().suspend();
     shop.world
         .network()
@@ -54,6 +63,28 @@ class CurrentAnswersTest {
     assertThat(answers)
         .hasSize(3)
         .doesNotHaveAnyElementsOfTypes(Result.Extent.class, Result.Messages.class);
+  }
+
+  @Test
+  void questionsTakeNothingFromTheReserve() {
+    fillTheDisks();
+    var disk = shop.cluster.leaderOf(lane.log()).machine().disk();
+    long used = disk.usedBytes();
+
+    for (int i = 0; i < 500; i++) {
+      locate();
+    }
+
+    assertThat(disk.usedBytes()).isEqualTo(used);
+  }
+
+  private void locate() {
+    shop.admin.call(new Operation.LocateTimes(lane.id(), 0, Long.MAX_VALUE), Result.Extent.class);
+  }
+
+  private void fillTheDisks() {
+    shop.cluster.nodes().forEach(it -> it.machine().disk().leaveFree(2 << 20));
+    shop.run(3);
   }
 
   /** It may be the only one with a newer release. */
