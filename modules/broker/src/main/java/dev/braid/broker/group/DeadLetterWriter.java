@@ -58,6 +58,11 @@ final class DeadLetterWriter {
       busy = true;
       List<HistoryStamp> history = groupLane.lane.history();
       long stamp = HistoryStamps.at(history, parked.offset());
+      if (groupLane.cursor().parking().idsOf(parked.subKey()).getLast() != parked.id()) {
+        nextPassAt = context.nanos() + PAUSE_NANOS;
+        commit(new Parking.Stored(parked.id(), parked.offset(), limit, parked.letters(), stamp));
+        return;
+      }
       groupLane.reader.read(
           groupLane.lane,
           PageRequest.onePage(

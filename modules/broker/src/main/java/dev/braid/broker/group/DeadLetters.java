@@ -98,7 +98,10 @@ final class DeadLetters {
     SliceSender sender = slices.senderAt(position);
     boolean hasRoom =
         sender.range.width() == 1 || slices.isolatedSlices() < 2 * Slices.MAX_ISOLATED;
-    if (sender.isActive() && !(sender instanceof ReplaySender) && hasRoom) {
+    if (sender.isActive()
+        && !(sender instanceof ReplaySender)
+        && hasRoom
+        && parking().idsOf(parked.subKey()).getFirst() == parked.id()) {
       context.mark("group.replay_begun");
       sender.amendment =
           new Amendment(
@@ -121,10 +124,17 @@ final class DeadLetters {
               "that sub-key has had only " + parked.get().letters() + " dead letters"));
       return;
     }
-    boolean isTimed = context.node().format().get() >= Parking.Release.TIMED_FORMAT;
-    groupLane.propose(
-        new Parking.Release(
-            release.parked(), release.from(), isTimed ? context.clock().uptimeMillis() : 0),
+    long first = parking().idsOf(parked.get().subKey()).getFirst();
+    if (first != release.parked() && release.from() > parked.get().replayed()) {
+      done.accept(
+          Result.Failed.of(
+              Problem.Code.INVALID,
+              "that sub-key is also parked as " + first + ", whose dead letters come first"));
+      return;
+    }
+    groupLane.release(
+        first,
+        first == release.parked() ? release.from() : 0,
         () -> {
           // The group may have been dropped, or have finished the lane, earlier in the same entry.
           if (groupLane.cursor() == null) {

@@ -105,6 +105,12 @@ final class GroupLane {
             _ -> committed.run());
   }
 
+  void release(long parked, long from, Runnable committed) {
+    boolean isTimed = context.node().format().get() >= Parking.Release.TIMED_FORMAT;
+    propose(
+        new Parking.Release(parked, from, isTimed ? context.clock().uptimeMillis() : 0), committed);
+  }
+
   /** Logs an exception to the group's promises. Keys and errors come from clients. */
   void audit(String event) {
     LOG.warn(

@@ -149,6 +149,11 @@ final class ReplaySender extends SliceSender {
   /** The slice goes back for any messages that were not copied, since the lane still has those. */
   private void unpark(long copiedTo) {
     context.mark("group.unparked");
+    // First, or the lane could pass the next row on to a child, still parked.
+    groupLane.cursor().parking().idsOf(parked().subKey()).stream()
+        .filter(id -> id != parkedId)
+        .findFirst()
+        .ifPresent(next -> groupLane.release(next, 0, () -> {}));
     delivery.regrant(
         this,
         planned -> {

@@ -29,6 +29,9 @@ import java.util.stream.Stream;
  * <p>A parked sub-key's offset never passes that slice's. Once the group has finished the lane, the
  * list is final, and the lane's children start with it.
  *
+ * <p>The merge after a rollback may inherit one sub-key from several parents. Its rows are then one
+ * queue: only the last takes new messages, only the first is replayed, and each releases the next.
+ *
  * @param inherited whether the children have committed it, so that the lane may be retired
  */
 public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
@@ -107,6 +110,15 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
 
   public Optional<ParkedSubKey> find(long id) {
     return subKeys.stream().filter(it -> it.id() == id).findAny();
+  }
+
+  /** The IDs under which a sub-key is parked, in the order of their replays. */
+  public List<Long> idsOf(SubKey subKey) {
+    return subKeys.stream()
+        .filter(it -> it.subKey().equals(subKey))
+        .map(ParkedSubKey::id)
+        .distinct()
+        .toList();
   }
 
   public List<ParkedSubKey> within(Range range) {
