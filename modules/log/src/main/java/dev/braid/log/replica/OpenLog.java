@@ -336,6 +336,7 @@ final class OpenLog implements RaftOwner {
     raft.propose(Entry.Kind.DATA, body);
   }
 
+  /** While it leads: says later whether a majority still followed it. It writes nothing. */
   void proveLead(Consumer<Boolean> proved) {
     raft.proveLead(proved);
   }

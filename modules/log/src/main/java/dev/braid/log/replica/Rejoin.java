@@ -91,6 +91,13 @@ final class Rejoin {
     }
   }
 
+  void tick(OpenLog open, boolean caughtUp, List<ReplicaId> voters) {
+    if (open.hasJoined()) {
+      pledges.review(open, caughtUp && !trust.isMarked(), voters);
+    }
+    epochs.save();
+  }
+
   /** What it may still be waiting for once it has joined. */
   Optional<String> describeJoined(OpenLog open) {
     boolean stuck =
