@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Optional;
 
 /** Makes an {@link Update} of some metadata, and compares one's history with another's. */
-final class Updates {
+public final class Updates {
   private Updates() {}
 
-  static Update of(ClusterMetadata metadata, long since, int controller, LogLoads loads) {
+  public static Update of(ClusterMetadata metadata, long since, int controller, LogLoads loads) {
     long base = Math.min(since, metadata.version());
     Optional<List<Change>> changes =
         since == Update.WHOLE ? Optional.empty() : metadata.changesSince(base);

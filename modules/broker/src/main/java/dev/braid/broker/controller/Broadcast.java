@@ -5,6 +5,7 @@ import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Peers;
+import dev.braid.broker.cluster.Updates;
 import dev.braid.protocol.port.Clock;
 import java.util.Collection;
 import java.util.List;
@@ -61,7 +62,7 @@ public final class Broadcast {
   void answer(PeerMessage.Heartbeat heartbeat, LogLoads loads) {
     long covered = node.nanos() - sentAt < TRANSIT_NANOS ? sentSince : sentVersion;
     if (isLarge() && heartbeat.answered() && heartbeat.version() >= covered) {
-      var noChanges = PeerMessage.Update.from(metadata, metadata.version(), node.id(), loads);
+      var noChanges = Updates.of(metadata, metadata.version(), node.id(), loads);
       node.peers().send(heartbeat.node().id(), noChanges);
     } else {
       node.peers().answer(heartbeat, metadata, node.id(), loads);
