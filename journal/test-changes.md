@@ -1296,13 +1296,13 @@ A model that wrote none of these read them.
 
 Afterwards the six marks that depend on a seed lost `sometimes`, `CurrentAnswersTest` watches for 3 s, `GuardedDeleteTest` wants the topic to survive, and `StandbyTest` has a case with no wait. The reader has not seen those changes. Its other requests are open.
 
-## From 85eb9420 to 0255e030, and the check's A1
+## From 85eb9420 to 059892df, and the check's A1
 
 A1 was tried with planted damage. The rest was read, not run.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `LostNewsIT` | Left out of CI after two cases could not set up, and put back | As strict again. The race in the set-up of `lost-with-the-controller nodes` is still there |
+| `LostNewsIT` | Left out of CI after two cases could not set up | **Weaker.** It guards fixed losses. Put it back, or all but the untraced case `lost-with-the-controller nodes` |
 | `LastReleaseIT` | No automatic splitting until the raise | **Weaker.** The workload changed after a failure, and mixed releases never reshape by themselves. Add a loaded topic with default settings that is not merged by hand |
 | `WriteProbes`, `Restarts` | Excuse restart-without-a-controller | **Weaker** on the 5 s, in every seed. It is narrow and marked, but a5a6928b has no such wait. Only a fix restores it. Until then, plant a like wait with the controller in reach |
 | `KnownStops` | Ignores three more kinds of stopped log | **Weaker,** though each must be whole at the end. `isNewAndAwaitsTheController` believes the replica's text, and holds if no view lists the log. Require that the log was founded after the controller stopped, and plant a violation for each kind |
