@@ -15,6 +15,8 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | nodes | Once, with `node/directory` unopenable on all five nodes, one ignored the controller's node as newer |
 | switches | On busy cores, `mirror switch --wait 12s` ran for 100 to 300 s, in `Tracker.settled`. Once, a worker was wrongly told that its group was deleted |
 | rollbacks | An incomplete final copy ends with 70, not 2. Once, a read just after "now has all its messages" lacked 17 copies |
+| full disks | `LeaseRenewer` commits entries with no check for room, so workers may use up the reserve |
+| dead letters | A repair's merge might inherit one parked ID twice |
 | upgrades | Once in five runs, the format was raised just after a node was killed. A heartbeat is believed for 2 s |
 
 These scripted tests pass on the default seed, and fail on a5a6928b with another `-Dbraid.seed`. So they may fail when any trace moves.

@@ -1315,3 +1315,5 @@ A1 was tried with planted damage. The rest was read, not run.
 | `record/judge.py` | Groups letters by 28 bits, key and sub-key | As strict. Those bits hold no stamp, and a gap still fails |
 | `one-copy-drain-never-ends.py` | Accepts a refusal | As strict on the stop: it must name the cause, begin no repair, and leave the cluster healthy |
 | CI's runners, `Hunt`, `Shoppers`, `RawClient`, `clients/test`, `brief.py`, `PlantedBugsTest`, fixtures | Own cores and builds, 12 threads, secrets, batches that say 180 s for 30, two logs, JSON, new names | As strict. Seeds, assertions and the socket's 90 s are the same |
+
+Afterwards A1 came to compare every `lane` row and to require a log time, each with a planted damage, and the Python test gained its bound. `LastReleaseIT` gained no topic that splits by itself: once any topic has shed a lane, a released node [refuses every merge by hand](bugs/merge-refused-after-a-stall.md). The reader's other requests are open.

@@ -8,10 +8,14 @@
 
 Writes wait 5.1 and 5.5 s in the check's `restarts` and `crashes`. It takes two faults.
 
+## Cause
+
+By reading: each node is stopped as soon as the one before listens. One that leads nothing leaves at once, before the restarted one has heard from it. That is [restart-beside-an-outage](restart-beside-an-outage.md), and lasts until its JVM has started again.
+
 ## Fix
 
-None has been tried yet.
+None has been tried yet. A stopping node could use its 3 s of hand-over to answer a peer that has just returned.
 
 ## Test
 
-Cannot be tested: it was seen in a run by hand, and no script has been written yet.
+`PromisesIT`, which runs `testing/check/run crashes`.

@@ -202,7 +202,7 @@ class Judge:
                 self.case("G9.4", it and call.id in it.copies.values(), call.at, call, it)
                 continue
             first = at_place.setdefault((call.lane, call.offset), call)
-            self.case("A1", (first.n, first.stamp) == (call.n, call.stamp), call.at, first, call)
+            self.case("A1", (first.n, first.stamp) == (call.n, call.stamp) and call.stamp > 0, call.at, first, call)
             namesake = with_id.setdefault(call.id, call)
             if (call.group, call.n) in seen or namesake.n != call.n:
                 keeps_id = first.n != call.n or first.id == call.id
@@ -320,6 +320,8 @@ class Judge:
         return set(filter(is_owner, calls.keys() - self.lanes.keys()))
 
     def lineage(self):
+        for it in self.rows["lane"]:
+            self.case("A1", it[1:] == self.lanes[it.lane][1:], it.at, self.lanes[it.lane], it)
         for it in self.rows["open"]:
             ranges = sorted((self.lanes[lane].low, self.lanes[lane].high) for lane in it.lanes)
             self.case("B6", [low for low, _ in ranges] + [2**62] == [0] + [high for _, high in ranges], it.at, it)

@@ -156,7 +156,7 @@ class ClientTest(unittest.TestCase):
             try:
                 return bool(Producer(CLUSTER, self.topic).send(PAYMENT).result(20))
             except RuntimeError as e:
-                return "after the fork" in str(e)
+                return "after the fork" in str(e) and tuple(map(int, grpc.__version__.split(".")[:2])) < (1, 80)
 
         with Producer(CLUSTER, self.topic) as producer:
             producer.send(PAYMENT).result()

@@ -56,6 +56,12 @@ class PromisesIT {
     assertHeld("grpc", "B14");
   }
 
+  @Test
+  @KnownBug(value = "hasty-rolling-restart", failure = "a promise of time", sometimes = true)
+  void noWriteWaitsOverFiveSecondsInAHastyRollingRestart() throws IOException {
+    assertHeld("crashes", "B14");
+  }
+
   private void assertHeld(String timetable, String... promises) throws IOException {
     Path log = out.resolve("log");
     ProcessBuilder check =
