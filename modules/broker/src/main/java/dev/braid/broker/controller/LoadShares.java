@@ -15,7 +15,7 @@ import java.util.TreeMap;
 
 /**
  * Gives a log that was added after the founding its share of the traffic, where its share of the
- * lanes has not. Once it has had that share it is left alone for this term, so a load that wanders
+ * lanes has not. So it does for one that has given too much. Once a log has had its share it is left alone for this term, so a load that wanders
  * moves nothing.
  */
 final class LoadShares {
@@ -36,6 +36,7 @@ final class LoadShares {
   private final NodeContext node;
   private final Map<Integer, DoubleSummaryStatistics> loads = new TreeMap<>();
   private final Set<Integer> served = new HashSet<>();
+  private final Set<Integer> gave = new HashSet<>();
   private long roundAt;
 
   LoadShares(NodeContext node) {
@@ -74,17 +75,19 @@ final class LoadShares {
     for (int log : logs) {
       if (loadOf(log) >= SHARE * mean) {
         served.add(log);
+        gave.remove(log);
       } else if (isOwed(log) && givers.hasNext() && moves.size() < MOVES_PER_ROUND) {
         int giver = givers.next();
         double gap = loadOf(giver) - loadOf(log);
         moves.add(new PeerMessage.Rehome(giver, log, gap / 2, TOLERANCE * gap));
       }
     }
+    moves.forEach(move -> gave.add(move.log()));
     return moves;
   }
 
   private boolean isOwed(int log) {
-    return node.wasAdded(log) && !served.contains(log);
+    return gave.contains(log) || (node.wasAdded(log) && !served.contains(log));
   }
 
   private double loadOf(int log) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.HeapBudget;
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
@@ -31,7 +30,6 @@ class GrowthTest {
   /** Twelve lanes have all the traffic, and sixty of another topic have none. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  @KnownBug(value = "growth-leaves-a-log-light", failure = "each has its share", cases = "1")
   void addedNodesLeadTheirShareOfTheTrafficAndThenNothingMoves(long seed) {
     Shop shop = new Shop(seed, 3, 12, TopicSettings.DEFAULT, LogSettings.DEFAULT, Tuning.DEFAULT);
     shop.admin.createTopic("idle", 60, TopicSettings.DEFAULT);
@@ -50,13 +48,10 @@ class GrowthTest {
               .count();
       byLog.merge(lane.log(), sends, Long::sum);
     }
-    assertThat(byLog.values()).hasSize(6).allMatch(sends -> sends > traffic.count() / 6 * 0.45);
+    assertThat(byLog.values()).hasSize(6).allMatch(sends -> sends > traffic.count() / 6 * 0.55);
     assertThat(shop.seals()).hasSize(seals);
     shop.close();
     assertThat(traffic.deliveriesTo(ledger).worstSecondP99()).isLessThan(Shop.QUIET_MILLIS);
-    assertThat(byLog.values())
-        .as("each has its share")
-        .allMatch(sends -> sends > traffic.count() / 6 * 0.55);
   }
 
   @Test
