@@ -17,6 +17,7 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | rollbacks | An incomplete final copy ends with 70, not 2. Once, a read just after "now has all its messages" lacked 17 copies |
 | full disks | `LeaseRenewer` commits entries with no check for room, so workers may use up the reserve |
 | dead letters | A repair's merge might inherit one parked ID twice |
+| failures | One message that keeps timing out may delay a worker's other retries by 30 s (`Scheduler.retriesYieldUntil`). SIGTERM to the whole process group of `consume --exec` may leave a sound message listed as stuck. `Balancer.onUncut` may pass 256 slices |
 | upgrades | Once in five runs, the format was raised just after a node was killed. A heartbeat is believed for 2 s |
 
 These scripted tests pass on the default seed, and fail on a5a6928b with another `-Dbraid.seed`. So they may fail when any trace moves.

@@ -15,8 +15,8 @@ import java.util.TreeMap;
 
 /**
  * Gives a log that was added after the founding its share of the traffic, where its share of the
- * lanes has not. So it does for one that has given too much. Once a log has had its share it is left alone for this term, so a load that wanders
- * moves nothing.
+ * lanes has not. So it does for one that has given too much. Once a log has had its share it is
+ * left alone for this term, so a load that wanders moves nothing.
  */
 final class LoadShares {
   /** Loads are averaged over a round, in which a log gives or takes one lane at most. */

@@ -10,6 +10,7 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.cluster.SimNode;
@@ -136,7 +137,12 @@ class SickNodeTest {
         new Operation.MoveLane(shop.startingLanes.getFirst().id(), other.log()), _ -> {});
     shop.admin.start(new Operation.MoveLane(other.id(), log), _ -> {});
     shop.run(0.2);
-    assertThat(shop.marks("seal.move")).isEqualTo(2);
+    // The controller may hear of one before the other, and add a move to even out the logs.
+    assertThat(shop.seals())
+        .filteredOn(it -> !it.reason().equals("to even out the logs"))
+        .map(Seal::parents)
+        .containsExactlyInAnyOrder(
+            List.of(shop.startingLanes.getFirst().id()), List.of(other.id()));
     shop.world.network().impair(victim.machine(), 20 * MILLISECOND, 0);
 
     assertGivesWayWithin(3);
