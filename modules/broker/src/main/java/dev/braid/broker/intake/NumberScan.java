@@ -71,6 +71,10 @@ final class NumberScan {
 
   /** Keeps no number below {@code lowestWanted}. */
   void onPage(Page page, long lowestWanted) {
+    if (page.from() > offset) {
+      isCutShort = true;
+      lowestSeen = lowestPassed; // Retention may have overtaken it in the middle of a window.
+    }
     for (Page.Reader items = new Page.Reader(page); items.hasNext(); ) {
       byte[] record = items.nextItem().record();
       if (Records.producer(record, 0) == producer) {
@@ -81,7 +85,6 @@ final class NumberScan {
         }
       }
     }
-    isCutShort |= page.from() > offset;
     offset = page.to();
     if (offset >= end || page.to() == page.from()) {
       endWindow();
