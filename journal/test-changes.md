@@ -1317,3 +1317,5 @@ A1 was tried with planted damage. The rest was read, not run.
 | CI's runners, `Hunt`, `Shoppers`, `RawClient`, `clients/test`, `brief.py`, `PlantedBugsTest`, fixtures | Own cores and builds, 12 threads, secrets, batches that say 180 s for 30, two logs, JSON, new names | As strict. Seeds, assertions and the socket's 90 s are the same |
 
 Afterwards A1 came to compare every `lane` row and to require a log time, each with a planted damage, and the Python test gained its bound. `LastReleaseIT` gained no topic that splits by itself: once any topic has shed a lane, a released node [refuses every merge by hand](bugs/merge-refused-after-a-stall.md). The reader's other requests are open.
+
+A second reader checked three later changes. `GrowthTest` has its old limit again. `SickNodeTest`'s set-up allows one move by the controller beside its own two, bounded as the reader asked. `LostNewsIT` is out of CI again, which is **weaker**: put back all but `lost-with-the-controller nodes`.

@@ -16,11 +16,11 @@ An old log gave its heaviest lane to an added one, and only added logs were ever
 
 ## Fix
 
-A log that has given a lane is owed its share too, until it has it.
+A log that has given a lane is owed its share too, once in a term of the controller.
 
 ## Cost
 
-More moves. Every log had its share on seeds 1 to 20, but on seed 5 lanes still moved after the 70 s that the test allows.
+More moves. Before that limit of once, every log had its share on seeds 1 to 20, but on seed 5 lanes still moved after the 70 s that the test allows.
 
 ## Test
 

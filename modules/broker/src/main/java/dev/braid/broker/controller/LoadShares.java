@@ -75,19 +75,22 @@ final class LoadShares {
     for (int log : logs) {
       if (loadOf(log) >= SHARE * mean) {
         served.add(log);
-        gave.remove(log);
       } else if (isOwed(log) && givers.hasNext() && moves.size() < MOVES_PER_ROUND) {
         int giver = givers.next();
         double gap = loadOf(giver) - loadOf(log);
         moves.add(new PeerMessage.Rehome(giver, log, gap / 2, TOLERANCE * gap));
       }
     }
-    moves.forEach(move -> gave.add(move.log()));
+    for (PeerMessage.Rehome move : moves) {
+      if (gave.add(move.log())) { // Only once, or the debt could be passed on for ever.
+        served.remove(move.log());
+      }
+    }
     return moves;
   }
 
   private boolean isOwed(int log) {
-    return gave.contains(log) || (node.wasAdded(log) && !served.contains(log));
+    return (node.wasAdded(log) || gave.contains(log)) && !served.contains(log);
   }
 
   private double loadOf(int log) {

@@ -138,6 +138,7 @@ class SickNodeTest {
     shop.admin.start(new Operation.MoveLane(other.id(), log), _ -> {});
     shop.run(0.2);
     // The controller may hear of one before the other, and add a move to even out the logs.
+    assertThat(shop.seals()).hasSizeBetween(2, 3).allMatch(it -> it.kind() == Seal.Kind.MOVE);
     assertThat(shop.seals())
         .filteredOn(it -> !it.reason().equals("to even out the logs"))
         .map(Seal::parents)
