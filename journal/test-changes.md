@@ -1319,3 +1319,5 @@ A1 was tried with planted damage. The rest was read, not run.
 Afterwards A1 came to compare every `lane` row and to require a log time, each with a planted damage, and the Python test gained its bound. `LastReleaseIT` gained no topic that splits by itself: once any topic has shed a lane, a released node [refuses every merge by hand](bugs/merge-refused-after-a-stall.md). The reader's other requests are open.
 
 A second reader checked three later changes. `GrowthTest` has its old limit again. `SickNodeTest`'s set-up allows one move by the controller beside its own two, bounded as the reader asked. `LostNewsIT` is out of CI again, which is **weaker**: put back all but `lost-with-the-controller nodes`.
+
+`GrpcCrowdIT` is out of CI too, which is **weaker**, and which no second reader has checked. Beside the simulator's tests it delivered 49,218 of 75,025 messages in its 90 s. The same build passed on cores of its own, with the node's loop 84% busy.
