@@ -1,5 +1,6 @@
 package dev.braid.broker.group;
 
+import dev.braid.broker.lane.LetterIds;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
@@ -35,9 +36,6 @@ final class DeadLetterRecord {
   /** Precedes them if the original's {@link Era} is not 0. */
   private static final String ERA = PREFIX + "era";
 
-  /** The bits of a letter's producer that depend on its message's history stamp. */
-  private static final long HISTORY_BITS = 0xFFFF_FFFFL << 31;
-
   /** A record in a page. */
   record Item(long offset, long logTimeMillis, byte[] record) {
     MessageId id() {
@@ -72,12 +70,8 @@ final class DeadLetterRecord {
 
   private DeadLetterRecord() {}
 
-  /**
-   * A log that goes back gives numbers again, but to messages with other stamps. So their letters
-   * have another producer, and the topic does not take them for second copies.
-   */
-  static MessageId idOf(ParkedSubKey parked, long number, long historyStamp) {
-    return new MessageId(parked.id() ^ (historyStamp & HISTORY_BITS), number);
+  static MessageId idOf(ParkedSubKey parked, long number, long stamp) {
+    return new MessageId(LetterIds.producerOf(parked, stamp), number);
   }
 
   /** Whether it is the sub-key's letter of that number, as far as the stamps are known. */

@@ -1,6 +1,7 @@
 package dev.braid.broker.group;
 
 import dev.braid.broker.group.DeadLetterRecord.Item;
+import dev.braid.broker.lane.LetterIds;
 import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.storage.PageRequest;
@@ -57,7 +58,8 @@ final class DeadLetterWriter {
     if (parked.offset() < limit) {
       busy = true;
       List<HistoryStamp> history = groupLane.lane.history();
-      long stamp = HistoryStamps.at(history, parked.offset());
+      long stamp =
+          LetterIds.stampOf(groupLane.lane.id(), HistoryStamps.at(history, parked.offset()));
       if (groupLane.cursor().parking().idsOf(parked.subKey()).getLast() != parked.id()) {
         nextPassAt = context.nanos() + PAUSE_NANOS;
         commit(new Parking.Stored(parked.id(), parked.offset(), limit, parked.letters(), stamp));

@@ -8,7 +8,9 @@ import dev.braid.protocol.model.ParkedSubKey.State;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.SubKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -89,10 +91,32 @@ public record Parking(List<ParkedSubKey> subKeys, boolean inherited) {
 
   /** Adds parents' final lists, in a child that starts at this offset. */
   Parking inheriting(List<ParkedSubKey> ofParents, long offset) {
-    Stream<ParkedSubKey> added = ofParents.stream().map(it -> it.storedTo(offset, it.letters()));
-    return ofParents.isEmpty()
-        ? this
-        : new Parking(Stream.concat(subKeys.stream(), added).toList(), false);
+    if (ofParents.isEmpty()) {
+      return this;
+    }
+    List<ParkedSubKey> next = new ArrayList<>(subKeys);
+    Map<Long, ParkedSubKey> byId = new HashMap<>();
+    subKeys.forEach(it -> byId.putIfAbsent(it.id(), it));
+    for (ParkedSubKey parked : ofParents) {
+      whatIsNewIn(parked, byId).ifPresent(it -> next.add(it.storedTo(offset, it.letters())));
+    }
+    return new Parking(next, false);
+  }
+
+  /**
+   * Two histories may each pass on one row. The second then needs an ID of its own, for the letters
+   * that the first lacks. Rows with no stamps stay as format 4 has them.
+   */
+  private static Optional<ParkedSubKey> whatIsNewIn(
+      ParkedSubKey row, Map<Long, ParkedSubKey> byId) {
+    ParkedSubKey known = byId.putIfAbsent(row.id(), row);
+    if (known == null || (known.history().isEmpty() && row.history().isEmpty())) {
+      return Optional.of(row);
+    }
+    long shared = LetterIds.sharedBy(known, row);
+    return shared == row.letters()
+        ? Optional.empty()
+        : whatIsNewIn(LetterIds.renamed(row.replayedTo(shared)), byId);
   }
 
   public static long bytesOf(List<ParkedSubKey> subKeys) {
