@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
@@ -70,7 +71,10 @@ public final class DeliveryManager {
   private long commitAt;
 
   public DeliveryManager(
-      LeaderContext context, WorkerRegistry registry, ToDoubleFunction<Lane> messagesPerSecond) {
+      LeaderContext context,
+      WorkerRegistry registry,
+      ToDoubleFunction<Lane> messagesPerSecond,
+      Executor afterProofOfLead) {
     this.context = context;
     this.registry = registry;
     this.gate = new ParentGate(context, this::deliveryOf);
@@ -79,7 +83,7 @@ public final class DeliveryManager {
     this.deadLetterTopics = new DeadLetterTopics(context);
     this.balancer = new Balancer(context, messagesPerSecond);
     this.rebalancer = new Rebalancer(context, balancer);
-    this.leases = new LeaseRenewer(context, balancer);
+    this.leases = new LeaseRenewer(context, balancer, frontier, afterProofOfLead);
   }
 
   LaneDelivery deliveryOf(long lane, int group) {
@@ -157,7 +161,7 @@ public final class DeliveryManager {
   }
 
   private void send() {
-    leases.onCommitted(frontier.active());
+    leases.onCommitted();
     for (LaneDelivery delivery : frontier.active()) {
       delivery.pump();
     }

@@ -8,17 +8,24 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
 /**
  * Sends a log's leases, in one frame for each worker. They go out just after a commit, which shows
- * that this node still leads.
+ * that this node still leads. A log with no room shows it without writing, or an idle worker would
+ * use up the disks' reserve.
  */
 final class LeaseRenewer {
   private final LeaderContext context;
   private final Balancer balancer;
+  private final Frontier frontier;
+  private final Executor afterProofOfLead;
   private boolean due;
 
-  LeaseRenewer(LeaderContext context, Balancer balancer) {
+  LeaseRenewer(
+      LeaderContext context, Balancer balancer, Frontier frontier, Executor afterProofOfLead) {
+    this.frontier = frontier;
+    this.afterProofOfLead = afterProofOfLead;
     this.context = context;
     this.balancer = balancer;
   }
@@ -28,21 +35,28 @@ final class LeaseRenewer {
   }
 
   void askForCommit() {
-    if (due) {
+    if (due && context.replica().availableBytes() > 0) {
       context.proposals().want();
+    } else if (due) {
+      long askedAt = context.nanos();
+      afterProofOfLead.execute(() -> renew(askedAt));
     }
   }
 
-  void onCommitted(List<LaneDelivery> deliveries) {
+  void onCommitted() {
+    renew(context.proposals().confirmedAt());
+  }
+
+  private void renew(long confirmedAt) {
     if (!due) {
       return;
     }
     due = false;
     Map<Member, Reply.Lease> leases = new LinkedHashMap<>();
     List<Routes.ToNode> replicas = replicas();
-    for (LaneDelivery delivery : deliveries) {
+    for (LaneDelivery delivery : frontier.active()) {
       for (SliceSender sender : delivery.senders()) {
-        long stamp = sender.renew();
+        long stamp = sender.renew(confirmedAt);
         if (stamp != 0) {
           Reply.Lease lease =
               leases.computeIfAbsent(

@@ -266,8 +266,8 @@ sealed class SliceSender permits ReplaySender, HeldSender {
    * Extends the lease, and returns the stamp that the worker must be sent; or 0 if there is no
    * newer one.
    */
-  long renew() {
-    return announce() ? lease.renew(member(), context.proposals().confirmedAt()) : 0;
+  long renew(long confirmedAt) {
+    return announce() ? lease.renew(member(), confirmedAt) : 0;
   }
 
   boolean awaitsFirstLease() {

@@ -78,6 +78,26 @@ class CurrentAnswersTest {
     assertThat(disk.usedBytes()).isEqualTo(used);
   }
 
+  @Test
+  void anIdleWorkerTakesNothingFromTheReserve() {
+    Crew ledger = shop.ledger(1, SECOND);
+    shop.everyone().burst(15);
+    shop.run(1);
+    fillTheDisks();
+    ledger.awaitCaughtUp();
+    shop.run(3);
+    var disk = shop.cluster.leaderOf(lane.log()).machine().disk();
+    long before = disk.usedBytes();
+    shop.cluster.await("the log saves its uptime, as every 30 s", () -> disk.usedBytes() > before);
+    shop.run(1);
+    long used = disk.usedBytes();
+
+    shop.run(20);
+
+    assertThat(disk.usedBytes()).isEqualTo(used);
+    assertThat(ledger.group.redeliveries()).isZero();
+  }
+
   private void locate() {
     shop.admin.call(new Operation.LocateTimes(lane.id(), 0, Long.MAX_VALUE), Result.Extent.class);
   }
