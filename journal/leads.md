@@ -4,21 +4,31 @@ Models read these in the code, or saw them once. None has been repeated, so none
 
 | area | lead |
 | --- | --- |
-| workers | A long call from a lost history may overlap another worker's. A worker whose first tunnel fails may lose its slice |
-| groups | A passed sub-key is not listed while its child's log is down. Children may overtake a passed parent for 100 ms after an outage, or 2 s if they are cut off |
+| workers | After a rollback, a long call may overlap another if it is in another log, or if the leader has not restarted |
 | stamps | An offset that is over 256 leaders old is believed |
 | producers | If a relay loses a conflicting append and not the next, that one may be stored. An honest replay may be called skipped if its lane's parents have been retired: 20 random lineages did not show it |
 | producers | With three clusters of `record/mix.py` on four cores, two runs ended with named sends that had no answer. In one, 136 sends failed for good as unknown, past a producer window of 20 s |
 | copies | An older relaxed group that is named like a mirror's is left behind by a switch, which names it |
-| reads | Each read at a lane's end commits an entry, which may use up a full disk's reserve |
 | nodes | `MembersCheck` counts a restart only once it has an epoch. A replica that was cut off may serve beside one retired disk, while a second has testified and has yet to take one |
 | nodes | Once, with `node/directory` unopenable on all five nodes, one ignored the controller's node as newer |
 | switches | On busy cores, `mirror switch --wait 12s` ran for 100 to 300 s, in `Tracker.settled`. Once, a worker was wrongly told that its group was deleted |
 | rollbacks | An incomplete final copy ends with 70, not 2. Once, a read just after "now has all its messages" lacked 17 copies |
-| full disks | `LeaseRenewer` commits entries with no check for room, so workers may use up the reserve |
-| dead letters | A repair's merge might inherit one parked ID twice |
-| failures | One message that keeps timing out may delay a worker's other retries by 30 s (`Scheduler.retriesYieldUntil`). SIGTERM to the whole process group of `consume --exec` may leave a sound message listed as stuck. `Balancer.onUncut` may pass 256 slices |
+| full disks | A full log saves its uptime twice a minute. Nine logs would use up the default reserve in four months |
 | upgrades | Once in five runs, the format was raised just after a node was killed. A heartbeat is believed for 2 s |
+
+These leads about delivery are closed.
+
+| lead | verdict |
+| --- | --- |
+| A repair's merge inherits one parked ID twice | Shown, and [fixed](bugs/parked-in-both-histories.md) |
+| A long call from a lost history overlaps another | Shown, and [fixed](bugs/call-of-a-lost-history.md) |
+| Leases or reads use up a full disk's reserve | Shown, and fixed for [leases](bugs/leases-use-up-the-reserve.md) and [reads](bugs/reads-use-up-the-reserve.md) |
+| A worker whose first tunnel fails loses its slice | Not shown. On 20 seeds with seven nodes, a worker in a call was cut off from its leader, along with one or two other nodes, and kept its slice. An election at the same time was not tried |
+| Children overtake a passed parent just after an outage | By reading, they overtake only slices that were stuck, in a lane with over 32 stuck messages. G9.6 says that those come later |
+| A passed sub-key is not listed while its child's log is down | By reading, `group describe` and `group release` then say that reports are missing |
+| A message that keeps timing out delays other retries | By reading, only while new messages fill every call, and no order changes |
+| SIGTERM to all of `consume --exec` lists a sound message as stuck | Not run. Its call did fail, and it is [listed until it is next handled](bugs/crashing-message-is-never-stuck.md#cost) |
+| `Balancer.onUncut` passes 256 slices | By reading, by at most one for each child. That number only stops further cuts |
 
 These scripted tests pass on the default seed, and fail on a5a6928b with another `-Dbraid.seed`. So they may fail when any trace moves.
 

@@ -120,6 +120,22 @@ class RolledBackClientsTest {
     assertThat(group.redeliveries()).isZero();
   }
 
+  @Test
+  void aLongCallOfTheLostHistoryOverlapsNoOther() {
+    start(World.scripted(), Format.CURRENT);
+    save(1);
+    Rollback rollback = new Rollback(cluster);
+    hire().delaying(_ -> 20 * SECOND);
+    cluster.world().runFor(2 * SECOND);
+    hire();
+    cluster.world().runFor(SECOND);
+    rollback.goBack();
+    cluster.world().runFor(12 * SECOND);
+
+    assertThat(workers.getLast().handled()).as("beside the long call").isEmpty();
+    assertThatAllIsHandled();
+  }
+
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("braid.seeds", 12));
   }

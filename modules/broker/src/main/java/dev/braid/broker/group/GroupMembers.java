@@ -27,6 +27,7 @@ public final class GroupMembers {
   private static final long ALONE_NANOS = 15 * Clock.SECOND;
 
   final Lateness lateness;
+  final EarlierCalls earlierCalls;
   private final Clock clock;
   private final Map<Long, Member> members = new TreeMap<>();
 
@@ -48,6 +49,7 @@ public final class GroupMembers {
 
   GroupMembers(Clock clock, Lateness lateness) {
     this.lateness = lateness;
+    this.earlierCalls = new EarlierCalls(lateness);
     this.clock = clock;
   }
 

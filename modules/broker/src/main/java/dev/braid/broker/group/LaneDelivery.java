@@ -176,7 +176,8 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
         started
             || (!registry.mayHaveLostLeases(context.lanes().clock().uptimeMillis())
                 && context.metadata().mayStart(group)
-                && !registry.isAtWorkBefore(group));
+                && !registry.isAtWorkBefore(group)
+                && !members().earlierCalls.isAnyLostBy(context, group.id()));
     return started && lane.role() != TopicRole.STANDBY;
   }
 

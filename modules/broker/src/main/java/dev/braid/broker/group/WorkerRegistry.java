@@ -46,9 +46,21 @@ public final class WorkerRegistry {
 
   /** Whether a log of this age may have gone back as this node started, and forgotten a lease. */
   boolean mayHaveLostLeases(long logUptimeMillis) {
-    long upNanos = node.nanos() - startedAt;
-    return upNanos - lateness.excusedNanos() < Limits.LEASE_WAIT_NANOS
-        && upNanos / Clock.MILLISECOND < logUptimeMillis;
+    return hasJustStarted() && (node.nanos() - startedAt) / Clock.MILLISECOND < logUptimeMillis;
+  }
+
+  private boolean hasJustStarted() {
+    return node.nanos() - startedAt - lateness.excusedNanos() < Limits.LEASE_WAIT_NANOS;
+  }
+
+  /** A worker is in a call under a grant that nobody leases to it. */
+  public void onCall(Request.Status joined, long grant) {
+    for (GroupMembers members :
+        groups.getOrDefault(new Name(joined.topic(), joined.group()), Map.of()).values()) {
+      if (members.member(joined.worker()) != null) {
+        members.earlierCalls.onCall(grant, hasJustStarted());
+      }
+    }
   }
 
   public GroupMembers members(GroupInfo group) {

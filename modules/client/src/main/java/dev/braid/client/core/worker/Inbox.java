@@ -411,6 +411,15 @@ public final class Inbox {
     return slices.values().stream().anyMatch(it -> it.inCalls > 0 && Ids.logOf(it.grant) == log);
   }
 
+  /** The grants that are in calls, and have had no lease for at least this long. */
+  synchronized List<Long> callsUnleasedFor(long nanos) {
+    long now = clock.nanos();
+    return slices.values().stream()
+        .filter(slice -> slice.inCalls > 0 && now - slice.leasedAt >= nanos)
+        .map(slice -> slice.grant)
+        .toList();
+  }
+
   Set<Integer> logs() {
     return logsUnleasedFor(Long.MIN_VALUE);
   }

@@ -3,6 +3,8 @@ package dev.braid.client.core.worker;
 import dev.braid.client.core.Link;
 import dev.braid.client.core.Links;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.HistoryStamps;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.wire.Request;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +26,8 @@ final class LeaderSearch {
   /** The logs whose leaders it has lately asked about, and when. */
   private final Map<Integer, Long> locatedAt = new HashMap<>();
 
+  private List<Long> unleasedCalls = List.of();
+
   LeaderSearch(Links links, WorkerRoutes routes, Inbox inbox) {
     this.links = links;
     this.routes = routes;
@@ -31,6 +35,7 @@ final class LeaderSearch {
   }
 
   void tick(long now) {
+    unleasedCalls = inbox.callsUnleasedFor(LOCATE_NANOS);
     locatedAt.values().removeIf(at -> now - at >= LOCATE_NANOS);
     for (int log : inbox.logsUnleasedFor(LOCATE_NANOS)) {
       if (routes.mayOmitNodes()) {
@@ -43,6 +48,17 @@ final class LeaderSearch {
         // In a small cluster, leases name no replicas.
         List<Integer> replicas = routes.replicasOf(log);
         (replicas.isEmpty() ? List.copyOf(routes.nodes()) : replicas).forEach(this::reach);
+      }
+    }
+  }
+
+  /** Follows each status, since a log that has gone back may not know of these grants. */
+  void tellOfCalls(Link link) {
+    for (long grant : unleasedCalls) {
+      List<Integer> replicas = routes.replicasOf(Ids.logOf(grant));
+      if (link.format() >= HistoryStamps.FORMAT
+          && (replicas.isEmpty() || replicas.contains(link.node()))) {
+        link.send(new Request.Progress(grant, 0, 0, Request.Progress.IN_A_CALL));
       }
     }
   }

@@ -243,6 +243,8 @@ public final class WorkerCore implements Link.Listener {
       routes.onAdvice(link.node(), size.nodes());
     } else if (reply instanceof Reply.Located located) {
       located.routes().logs().forEach(it -> routes.addReplicas(it.log(), located.routes().nodes()));
+    } else if (reply instanceof Reply.Welcome && toldAt.containsKey(link.node())) {
+      search.tellOfCalls(link); // Its first status went before the format was agreed.
     } else if (reply instanceof Reply.NoSuchGroup) {
       toldAt.remove(link.node());
       checkGroup();
@@ -428,6 +430,7 @@ public final class WorkerCore implements Link.Listener {
     if (link != null) {
       toldAt.put(node, status.stampNanos());
       link.send(routes.samples(node) ? status : status.unsampled());
+      search.tellOfCalls(link);
       if (carrying && inbox.holdsFrom(node)) {
         link.send(new Request.Receiving());
       }
