@@ -190,7 +190,7 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
 
   private void invokeIfLeased(HandlerCall call) {
     try {
-      if (aborted || hasEnded() || !core.inbox().isLeased(call)) {
+      if (aborted || hasEnded() || !core.inbox().start(call)) {
         core.inbox().cancel(call);
         wake();
       } else {

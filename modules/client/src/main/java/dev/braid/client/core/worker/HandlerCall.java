@@ -65,6 +65,15 @@ public final class HandlerCall {
     return until;
   }
 
+  boolean hasStoppingSlice() {
+    for (int i = 0; i < size(); i++) {
+      if (messages.get(i).slice.state() == HeldSlice.State.STOPPING) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether its leases still hold, and it has not timed out, which returns its slices. */
   boolean isLeased(long now) {
     return now < leasedUntil();

@@ -115,6 +115,20 @@ public final class Inbox {
     return call.isLeased(now);
   }
 
+  /** The same, just before it is made. Its wait is no part of its timeout. */
+  public synchronized boolean start(HandlerCall call) {
+    boolean may = isLeased(call) && !call.hasStoppingSlice();
+    if (may) {
+      countTimeoutFrom(call, clock.nanos());
+    }
+    return may;
+  }
+
+  /** For a call that may be made as late as this. */
+  public synchronized void countTimeoutFrom(HandlerCall call, long nanos) {
+    call.timesOutAt = Math.max(call.timesOutAt, scheduler.timeoutFrom(nanos));
+  }
+
   /** Its leaders' clocks ran on while this machine was suspended. */
   private void discountSuspension(long now) {
     long millis = suspensions.takeMillis(now);

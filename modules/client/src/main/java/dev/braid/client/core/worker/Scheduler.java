@@ -168,9 +168,13 @@ final class Scheduler {
     call.beganAt = now;
     call.isCopied = false;
     call.isRetry = call.size() == 1 && call.messages.get(0).attempt > 1;
-    call.timesOutAt = now + Math.min(limits.timeoutNanos(), Long.MAX_VALUE / 2);
+    call.timesOutAt = timeoutFrom(now);
     count(call, 1);
     return call;
+  }
+
+  long timeoutFrom(long nanos) {
+    return nanos + Math.min(limits.timeoutNanos(), Long.MAX_VALUE / 2);
   }
 
   private void fill(List<Pending> call, long now) {
@@ -309,7 +313,7 @@ final class Scheduler {
       if (call.state == HandlerCall.State.FREE || call.state == HandlerCall.State.TIMED_OUT) {
         continue;
       }
-      if (age >= limits.timeoutNanos()) {
+      if (now >= call.timesOutAt) {
         onTimeout.accept(call);
       } else if (age > slowNanos) {
         moveTo(call, HandlerCall.State.SLOW);

@@ -54,6 +54,33 @@ class InboxTest {
   }
 
   @Test
+  void aCallThatHasWaitedToStartHasItsWholeTimeout() {
+    deliverOneMessage();
+    HandlerCall call = inbox.begin();
+    pass(20 * SECOND);
+    assertThat(inbox.start(call)).isTrue();
+
+    pass(TIMEOUT_NANOS - 1);
+    assertThat(reports).doesNotHaveAnyElementsOfTypes(Request.Return.class);
+    pass(1);
+    assertThat(reports).hasAtLeastOneElementOfType(Request.Return.class);
+  }
+
+  /** Otherwise a close could take three timeouts. */
+  @Test
+  void noCallStartsOnceADrainHasTakenATimeout() {
+    deliverOneMessage();
+    inbox.cancel(inbox.begin());
+    inbox.close();
+    pass(20 * SECOND);
+    HandlerCall call = inbox.begin();
+
+    pass(20 * SECOND);
+
+    assertThat(inbox.start(call)).isFalse();
+  }
+
+  @Test
   void aRecalledSliceIsReturnedThoughTheExecutorRejectsEveryCall() {
     deliverOneMessage();
     inbox.cancel(inbox.begin());
