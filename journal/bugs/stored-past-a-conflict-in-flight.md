@@ -18,7 +18,7 @@ The leader also compares it with those in its queue (`QueuedNumbers`). If they m
 
 ## Cost
 
-Three counters for each queued append. If the loser's number never reaches the leader, and its next does, that may still be stored.
+Three counters for each queued append. A number that never reaches the leader is [another case](stored-past-a-lost-conflict.md).
 
 ## Test
 

@@ -10,7 +10,7 @@ import org.agrona.collections.Long2LongHashMap;
  * since a false match only makes a producer send again.
  */
 final class QueuedNumbers {
-  private static final long SPREAD = 0x9E3779B97F4A7C15L;
+  static final long SPREAD = 0x9E3779B97F4A7C15L;
 
   private final Long2LongCounterMap counts = new Long2LongCounterMap(0);
   private final Long2LongHashMap highest = new Long2LongHashMap(Long.MIN_VALUE);
@@ -45,7 +45,7 @@ final class QueuedNumbers {
     }
   }
 
-  private static long laneKey(Append append) {
+  static long laneKey(Append append) {
     return append.producer + SPREAD * append.lane;
   }
 

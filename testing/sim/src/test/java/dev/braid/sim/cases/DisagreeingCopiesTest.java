@@ -60,6 +60,27 @@ class DisagreeingCopiesTest {
         .containsExactly(0L, (long) number);
   }
 
+  @Test
+  void nothingIsStoredPastAConflictThatARelayLoses() {
+    start(3, 1, BY_HAND);
+    NamedCopy loser = copy();
+    loser.sendRows(0, 1);
+    copy().send(10, 11, _ -> message("order", "paid"));
+
+    var network = cluster.world().network();
+    network.divideFramesBy(it -> it.from() == loser.machine ? List.of() : List.of(it.bytes()));
+    var answers = loser.begin(10, 11, _ -> message("order", "cancelled"));
+    cluster.world().runFor(SECOND / 200);
+    network.divideFramesBy(it -> List.of(it.bytes()));
+    loser.begin(11, 13, _ -> message("order", "refunded"));
+    cluster.world().runFor(5 * SECOND);
+
+    assertThat(answers.values()).containsExactly(SendException.Outcome.NOT_WRITTEN);
+    assertThat(admin.read(admin.openLanes(TOPIC).getFirst().id()))
+        .map(it -> it.id().counter())
+        .containsExactly(0L, 10L);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void anHonestReplayGoesOnAfterItsLanesAreRetired(int seed) {
