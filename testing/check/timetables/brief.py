@@ -127,11 +127,12 @@ def copy_under_faults(s: Any, start: Callable[[str], Any], fail_copy: Callable[[
         s.work("brief", group, "concurrent", "batch")
         s.owe("brief", group)
     sleep(4)  # The nodes read their new rules.
-    s.command("group alter brief poisoned --dead-letter-topic brief-dead --attempts 2")
     start("copier0")
     s.fact("O3", within(60, lambda: "ing brief" in (s.out / "copier0.log").read_text()), "no copier started")
     for kind in "plain", "relayed":
         s.produce("brief", kind, 50)
+    sleep(10)  # A parked sub-key holds its lane at a standby. So none is parked until the groups have passed the first messages.
+    s.command("group alter brief poisoned --dead-letter-topic brief-dead --attempts 2")
     s.tell("watcher", "reshape", "brief")
     sleep(4)
     s.tell("watcher", "cease", "brief")
