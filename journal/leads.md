@@ -6,12 +6,12 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | --- | --- |
 | workers | After a rollback, a long call may overlap another if it is in another log, or if the leader has not restarted |
 | stamps | An offset that is over 256 leaders old is believed |
-| producers | If a relay loses a conflicting append and not the next, that one may be stored. An honest replay may be called skipped if its lane's parents have been retired: 20 random lineages did not show it |
+| producers | An honest replay may be called skipped if its lane's parents have been retired: 20 random lineages did not show it |
 | producers | With three clusters of `record/mix.py` on four cores, two runs ended with named sends that had no answer. In one, 136 sends failed for good as unknown, past a producer window of 20 s |
 | copies | An older relaxed group that is named like a mirror's is left behind by a switch, which names it |
 | nodes | `MembersCheck` counts a restart only once it has an epoch. A replica that was cut off may serve beside one retired disk, while a second has testified and has yet to take one |
 | nodes | Once, with `node/directory` unopenable on all five nodes, one ignored the controller's node as newer |
-| switches | On busy cores, `mirror switch --wait 12s` ran for 100 to 300 s, in `Tracker.settled`. Once, a worker was wrongly told that its group was deleted |
+| switches | Once, a worker was wrongly told that its group was deleted. By reading, both places that say so act on a current directory |
 | rollbacks | An incomplete final copy ends with 70, not 2. Once, a read just after "now has all its messages" lacked 17 copies |
 | full disks | A full log saves its uptime twice a minute. Nine logs would use up the default reserve in four months |
 | upgrades | Once in five runs, the format was raised just after a node was killed. A heartbeat is believed for 2 s |

@@ -11,8 +11,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
-/** Finds a group's exact place between two samples, by reading the messages at both sites. */
-record OwedSearch(Admin source, Admin standby) {
+/**
+ * Finds a group's exact place between two samples, by reading the messages at both sites.
+ *
+ * @param beforeRead may throw, to end the search
+ */
+record OwedSearch(Admin source, Admin standby, Runnable beforeRead) {
   /** The most offsets that one search reads at each site. */
   private static final long MOST_OFFSETS = 1_000_000;
 
@@ -57,9 +61,10 @@ record OwedSearch(Admin source, Admin standby) {
   }
 
   /** The offset of the first message whose digest passes the test, or else of the first unread. */
-  private static long firstIn(Admin site, Span span, LongPredicate test) {
+  private long firstIn(Admin site, Span span, LongPredicate test) {
     long to = Math.min(span.to(), span.from() + MOST_OFFSETS);
     for (long from = span.from(); from < to; ) {
+      beforeRead.run();
       Page page =
           site.searchLane(
               span.lane(),

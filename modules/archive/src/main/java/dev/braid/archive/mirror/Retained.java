@@ -126,7 +126,7 @@ final class Retained {
     var placement =
         new Placement(lane, new LaneState.OfGroup(0, place, List.of(), false), dropped, samples);
     if (search) {
-      OwedSearch exactly = new OwedSearch(source, standby);
+      OwedSearch exactly = new OwedSearch(source, standby, () -> {});
       placement.doubts().forEach(it -> placement.settle(it, exactly.firstOwed(it)));
       if (placement.lowest() == from) { // A search reads only so far, so it goes on until then.
         searched.put(lane.lane(), behind.get(lane.lane()));

@@ -12,6 +12,7 @@ import dev.braid.protocol.model.TopicRole;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -29,7 +30,7 @@ public final class Switchover {
   private static final Duration POLL = Duration.ofMillis(50);
 
   /** Writes are not stopped until the copiers and the workers can catch up in this time. */
-  private static final Duration CATCH_UP = Duration.ofSeconds(5);
+  static final Duration CATCH_UP = Duration.ofSeconds(5);
 
   private final Tracker tracker;
   private final RollbackCheck rollbacks;
@@ -39,8 +40,11 @@ public final class Switchover {
   private SiteTopic standby;
   private long began = System.nanoTime();
 
+  /** Empty behind the fence, where to give up a search would only keep writes stopped. */
+  private OptionalLong searchingSince = OptionalLong.empty();
+
   private Switchover(Pairing pairing, Duration patience) {
-    this.tracker = new Tracker(pairing);
+    this.tracker = new Tracker(pairing, System::nanoTime, this::requireTimeToSearch);
     this.rollbacks = new RollbackCheck(pairing);
     this.copiers = pairing.copiers();
     this.patience = patience;
@@ -123,7 +127,9 @@ public final class Switchover {
                 + " be owed: replace the standby");
       }
     }
+    searchingSince = OptionalLong.of(System.nanoTime());
     follow();
+    searchingSince = OptionalLong.empty();
     await(
         () ->
             Expired.owedAt(source.refreshed(), standby, copiers)
@@ -142,6 +148,20 @@ public final class Switchover {
           return Optional.of("the mirror, or a group with workers, is too far behind")
               .filter(_ -> System.nanoTime() - start > CATCH_UP.toNanos());
         });
+  }
+
+  private void requireTimeToSearch() {
+    if (searchingSince.isPresent()
+        && System.nanoTime() - searchingSince.getAsLong() > CATCH_UP.toNanos()
+        && isOutOfTime()) {
+      throw new IllegalStateException(
+          "the places of the groups that are behind are still being searched for: let them catch"
+              + " up, or give a longer --wait");
+    }
+  }
+
+  private boolean isOutOfTime() {
+    return patience.minusNanos(System.nanoTime() - began).isNegative();
   }
 
   private void follow() {
@@ -257,7 +277,7 @@ public final class Switchover {
   /** Asks until there is no obstacle, and throws the last if time runs out. */
   private void await(Supplier<Optional<String>> question) {
     for (var obstacle = ask(question); obstacle.isPresent(); obstacle = ask(question)) {
-      if (patience.minusNanos(System.nanoTime() - began).isNegative()) {
+      if (isOutOfTime()) {
         throw new IllegalStateException(obstacle.get());
       }
       LockSupport.parkNanos(POLL.toNanos());

@@ -64,11 +64,15 @@ final class Tracker {
   }
 
   Tracker(Pairing pairing, LongSupplier nanos) {
+    this(pairing, nanos, () -> {});
+  }
+
+  Tracker(Pairing pairing, LongSupplier nanos, Runnable beforeSearchRead) {
     this.nanos = nanos;
     copiers = pairing.copiers().id();
     source = pairing.source();
     standby = pairing.standby();
-    search = new OwedSearch(source.admin(), standby.admin());
+    search = new OwedSearch(source.admin(), standby.admin(), beforeSearchRead);
     retained = new Retained(source.admin(), standby.admin(), samples);
   }
 

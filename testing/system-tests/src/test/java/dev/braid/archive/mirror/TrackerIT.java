@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneState;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Page;
@@ -17,6 +18,8 @@ import dev.braid.server.local.LocalCluster;
 import dev.braid.view.Health;
 import dev.braid.view.Snapshot;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -128,6 +131,30 @@ class TrackerIT {
       tracker.follow(false);
     }
     assertThat(standbyLane().followed()).isEqualTo(2);
+  }
+
+  @Test
+  void aSwitchThatIsOutOfTimeStopsSearchingAndChangesNothing() {
+    east.admin().ensureGroup("pay", "idle", GroupSettings.DEFAULT);
+    new Tracker(pairing).follow(false);
+    send();
+    send();
+    prepare(0).run();
+    prepare(1).run();
+    InvocationHandler slowSearches =
+        (_, method, arguments) -> {
+          if (method.getName().equals("searchLane")
+              && (long) arguments[3] - (long) arguments[2] > 1) {
+            Thread.sleep(Switchover.CATCH_UP.plusSeconds(1));
+          }
+          return method.invoke(east.admin(), arguments);
+        };
+    Class<?>[] types = {Admin.class};
+    var slow = (Admin) Proxy.newProxyInstance(Admin.class.getClassLoader(), types, slowSearches);
+
+    assertThatThrownBy(() -> Switchover.run(slow, west, "pay", Duration.ofSeconds(1)))
+        .hasMessageContainingAll("still being searched for", "Nothing was changed");
+    send();
   }
 
   private Runnable prepare(long offset) {
