@@ -19,7 +19,7 @@ By reading, the follower stays overtaken after a release, and holds nothing from
 
 ## Fix
 
-A standby keeps a group's limit, but does not enforce it, and it counts from the promotion. Once the source has overtaken the group, a copier lowers the limit to 1 ms, which a standby does enforce, and then puts it back.
+A standby keeps a group's limit, but does not enforce it, and it counts from the promotion. Once the source has overtaken the group, a copier [tells the standby so](switch-leaves-a-limit-of-1-ms.md).
 
 ## Cost
 

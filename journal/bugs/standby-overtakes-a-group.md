@@ -22,4 +22,4 @@ None beyond that.
 
 ## Test
 
-`StandbyTest.aGroupIsOvertakenOnlyWhileAMirrorFollowsIt`. [Its script](../../testing/repro/copies/standby-overtakes-a-group) showed it on real processes.
+`StandbyTest.aGroupIsOvertakenOnlyOnceTheOneThatItFollowsIs`. [Its script](../../testing/repro/copies/standby-overtakes-a-group) showed it on real processes.

@@ -18,6 +18,7 @@ final class Settings {
   private final Admin admin;
   private final String topic;
   private final List<Runnable> changes = new ArrayList<>();
+  private final List<GroupInfo> overtaken = new ArrayList<>();
 
   private Settings(SiteTopic source, SiteTopic standby) {
     this.source = source;
@@ -42,6 +43,7 @@ final class Settings {
     }
     source.groups().forEach(group -> it.compare(group, standby.group(group.name())));
     it.changes.forEach(Runnable::run);
+    it.overtaken.forEach(it::overtake);
     return it.changes.isEmpty();
   }
 
@@ -58,10 +60,10 @@ final class Settings {
     if (own.passesStuck() != group.passesStuck()) {
       changes.add(() -> admin.passStuck(topic, name, group.passesStuck()));
     }
-    long lagMillis =
-        group.isOvertaken() && !own.isOvertaken()
-            ? RetentionHold.AT_ONCE_MILLIS
-            : group.hold().maxLagMillis();
+    if (group.isOvertaken() && !own.isOvertaken()) {
+      overtaken.add(group);
+    }
+    long lagMillis = group.hold().maxLagMillis();
     if (own.hold().maxLagMillis() != lagMillis) {
       Duration limit = Duration.ofMillis(lagMillis);
       changes.add(() -> admin.limitGroup(topic, name, Optional.of(limit)));
@@ -74,6 +76,18 @@ final class Settings {
             it ->
                 changes.add(
                     () -> admin.setDeadLetters(topic, name, nameOf(it, source), it.attempts())));
+  }
+
+  /** An earlier release refuses this as invalid, and enforces the group's limit by itself. */
+  private void overtake(GroupInfo group) {
+    Duration signal = Duration.ofMillis(RetentionHold.overtaking(group.id()));
+    try {
+      admin.limitGroup(topic, group.name(), Optional.of(signal));
+    } catch (BraidException e) {
+      if (e.code() != Problem.Code.INVALID) {
+        throw e;
+      }
+    }
   }
 
   /** A group never changes its dead-letter topic, so the source's has been made again. */

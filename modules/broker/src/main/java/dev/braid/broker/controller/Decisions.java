@@ -10,6 +10,7 @@ import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.NodeStatus;
+import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
@@ -99,7 +100,7 @@ final class Decisions {
       case Operation.SetDeadLetters set ->
           withGroup(set.topic(), set.group(), group -> setDeadLetters(group, set));
       case Operation.LimitGroup limit ->
-          withGroup(limit.topic(), limit.group(), group -> limit(group, limit.maxLagMillis()));
+          withGroup(limit.topic(), limit.group(), group -> limit(group, limit));
       case Operation.FinishRestore it ->
           withTopic(it.topic() + TopicInfo.RESTORING, topic -> finishRestore(topic, it));
       case Operation.SetRole set -> RoleDecisions.setRole(metadata, set);
@@ -243,7 +244,12 @@ final class Decisions {
     return Decision.of(new Change.GroupDeleted(group.id()), new Change.GroupCreated(next));
   }
 
-  private static Decision limit(GroupInfo group, long maxLagMillis) {
+  private static Decision limit(GroupInfo group, Operation.LimitGroup limit) {
+    long maxLagMillis = limit.maxLagMillis();
+    if (TopicRole.of(limit.topic()) == TopicRole.STANDBY
+        && maxLagMillis == RetentionHold.overtaking(group.followed())) {
+      return Decision.of(new Change.GroupOvertaken(group.id(), group.hold().maxLagMillis()));
+    }
     return maxLagMillis <= 0
         ? Decision.refuse(Problem.Code.INVALID, "a group's limit must be more than 0")
         : Decision.of(new Change.GroupAltered(group.withHold(maxLagMillis, group.isOvertaken())));

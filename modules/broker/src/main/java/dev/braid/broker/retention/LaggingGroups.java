@@ -7,7 +7,6 @@ import dev.braid.broker.lane.Run;
 import dev.braid.broker.lead.Arrears;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.GroupInfo;
-import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -88,8 +87,7 @@ final class LaggingGroups {
    * A standby's group is held back by what counts for nothing at its source, as a parked sub-key.
    */
   private boolean isExcused(GroupInfo group) {
-    return context.lanes().catalog().isStandby(group.topic())
-        && group.hold().maxLagMillis() != RetentionHold.AT_ONCE_MILLIS;
+    return context.lanes().catalog().isStandby(group.topic());
   }
 
   private boolean isReviewConfirmed() {

@@ -15,10 +15,12 @@ public record RetentionHold(long maxLagMillis, boolean overtaken) {
   public static final RetentionHold UNLIMITED = new RetentionHold(Long.MAX_VALUE, false);
 
   /**
-   * The only limit that a standby enforces. A mirror sets it while a group has been overtaken at
-   * the source, and not yet there.
+   * In place of a limit, tells a standby that its source has overtaken the group with this ID. The
+   * follower is then overtaken too, and keeps its limit.
    */
-  public static final long AT_ONCE_MILLIS = 1;
+  public static long overtaking(long sourceGroup) {
+    return -sourceGroup;
+  }
 
   public boolean isLimited() {
     return maxLagMillis != UNLIMITED.maxLagMillis;

@@ -178,17 +178,23 @@ class StandbyTest {
   }
 
   @Test
-  void aGroupIsOvertakenOnlyWhileAMirrorFollowsIt() {
+  void aGroupIsOvertakenOnlyOnceTheOneThatItFollowsIs() {
     shop.admin.createTopic(STANDBY, 1, TopicSettings.DEFAULT.withRetention(Duration.ofSeconds(20)));
     shop.admin.call(new Operation.FollowGroup(STANDBY, "fraud", 7, true, false));
-    shop.admin.call(new Operation.LimitGroup(STANDBY, "fraud", RetentionHold.AT_ONCE_MILLIS));
+    shop.admin.call(new Operation.LimitGroup(STANDBY, "fraud", 1));
     copy(0, 10);
     write(new StandbyWrite.Followed(lane().id(), 10));
     shop.run(90);
     assertThat(shop.admin.view().groups()).noneMatch(GroupInfo::isOvertaken);
     write(new StandbyWrite.Followed(lane().id(), 10));
     shop.run(30);
-    assertThat(shop.admin.view().groups()).anyMatch(GroupInfo::isOvertaken);
+    var stale = new Operation.LimitGroup(STANDBY, "fraud", RetentionHold.overtaking(6));
+    assertThat(shop.admin.call(stale)).isInstanceOf(Result.Failed.class);
+    assertThat(shop.admin.view().groups()).noneMatch(GroupInfo::isOvertaken);
+    var overtake = new Operation.LimitGroup(STANDBY, "fraud", RetentionHold.overtaking(7));
+    shop.admin.call(overtake, Result.Done.class);
+    shop.admin.call(overtake, Result.Done.class);
+    assertThat(shop.admin.view().groups().getFirst().hold()).isEqualTo(new RetentionHold(1, true));
   }
 
   @Test

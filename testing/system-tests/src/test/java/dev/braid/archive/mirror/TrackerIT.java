@@ -11,6 +11,7 @@ import dev.braid.protocol.model.LaneState;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.SlicePages;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.Launch;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -155,6 +157,22 @@ class TrackerIT {
     assertThatThrownBy(() -> Switchover.run(slow, west, "pay", Duration.ofSeconds(1)))
         .hasMessageContainingAll("still being searched for", "Nothing was changed");
     send();
+  }
+
+  @Test
+  void aGroupThatTheSourceOvertakesNeverHasAnotherLimit() {
+    east.admin().ensureGroup("pay", "audit", GroupSettings.DEFAULT);
+    east.admin().limitGroup("pay", "audit", Optional.of(Duration.ofSeconds(1)));
+    Tracker tracker = new Tracker(pairing);
+    tracker.follow(false);
+    send();
+    east.admin().alterTopic("pay", KEPT.withRetention(Duration.ofMillis(1)));
+    while (!pairing.source().refreshed().group("audit").orElseThrow().isOvertaken()) {
+      LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+    }
+
+    tracker.follow(false);
+    assertThat(west.cluster().groups().getFirst().hold()).isEqualTo(new RetentionHold(1_000, true));
   }
 
   private Runnable prepare(long offset) {
