@@ -27,4 +27,4 @@ No format changes. A standby of a5a6928b refuses the request, and enforces the l
 
 ## Test
 
-`TrackerIT.aGroupThatTheSourceOvertakesNeverHasAnotherLimit`, `StandbyTest.aGroupIsOvertakenOnlyOnceTheOneThatItFollowsIs`, and [its script](../../testing/repro/standbys/switch-leaves-a-limit-of-1-ms).
+`TrackerIT.aGroupThatTheSourceOvertakesNeverHasAnotherLimit`, `StandbyTest.aGroupIsOvertakenOnlyOnceTheOneThatItFollowsIs`.

@@ -31,13 +31,16 @@ final class Settings {
    * Takes one step with each that differs, and returns whether none did. The source's view must be
    * the later, or a new group would be taken for one that it has deleted.
    */
-  static boolean follow(SiteTopic source, SiteTopic standby) {
+  static boolean follow(Pairing pairing) {
+    SiteTopic source = pairing.source();
+    SiteTopic standby = pairing.standby();
     Settings it = new Settings(source, standby);
     if (!source.topic().settings().equals(standby.topic().settings())) {
       it.changes.add(() -> it.admin.alterTopic(it.topic, source.topic().settings()));
     }
     for (GroupInfo own : standby.groups()) {
-      if (source.group(own.name()).isEmpty()) {
+      // A switch to another site deletes the source's groups, which are still owed their messages.
+      if (source.group(own.name()).isEmpty() && !pairing.isFencedByAnother()) {
         it.changes.add(() -> it.delete(own));
       }
     }

@@ -40,7 +40,7 @@ final class Tracker {
   private final Samples samples = new Samples();
   private final OwedSearch search;
   private final Retained retained;
-  private final int copiers;
+  private final GroupInfo copiers;
   private final LongSupplier nanos;
   private SiteTopic source;
   private SiteTopic standby;
@@ -69,7 +69,7 @@ final class Tracker {
 
   Tracker(Pairing pairing, LongSupplier nanos, Runnable beforeSearchRead) {
     this.nanos = nanos;
-    copiers = pairing.copiers().id();
+    copiers = pairing.copiers();
     source = pairing.source();
     standby = pairing.standby();
     search = new OwedSearch(source.admin(), standby.admin(), beforeSearchRead);
@@ -93,11 +93,11 @@ final class Tracker {
       RollbackCheck.requireCopied(
           committed.stream().filter(it -> first.lanes().containsKey(it.lane())).toList(), copies);
     }
-    committed = first.passedBy(copiers);
+    committed = first.passedBy(copiers.id());
     boolean parks = source.groups().stream().anyMatch(it -> it.deadLetters().isPresent());
     Survey second = parks ? Survey.of(source) : first;
 
-    boolean whole = Settings.follow(source, standby);
+    boolean whole = Settings.follow(new Pairing(source, standby, copiers));
     // Moving one group lets retention drop messages, so every other must hold them first.
     List<LaneState> lanes = copies.lanes().values().stream().filter(this::hasEveryGroup).toList();
     List<StandbyWrite> writes = new ArrayList<>(longRetired(copies, first));

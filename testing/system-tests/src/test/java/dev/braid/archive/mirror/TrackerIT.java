@@ -13,6 +13,7 @@ import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.SlicePages;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
@@ -173,6 +174,18 @@ class TrackerIT {
 
     tracker.follow(false);
     assertThat(west.cluster().groups().getFirst().hold()).isEqualTo(new RetentionHold(1_000, true));
+  }
+
+  @Test
+  void aSwitchToAnotherSiteLeavesTheStandbyItsGroups() {
+    east.admin().ensureGroup("pay", "ledger", GroupSettings.DEFAULT);
+    Tracker tracker = new Tracker(pairing);
+    tracker.follow(false);
+    east.admin().setRole(pairing.source().topic(), TopicRole.FENCED, 2);
+    east.admin().deleteGroup(pairing.source().refreshed().name(), "ledger");
+
+    tracker.follow(false);
+    assertThat(pairing.standby().refreshed().group("ledger")).isPresent();
   }
 
   private Runnable prepare(long offset) {
