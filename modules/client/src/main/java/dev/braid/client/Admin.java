@@ -35,6 +35,9 @@ public interface Admin extends AutoCloseable {
    */
   ClusterView cachedCluster();
 
+  /** The same from one of a view's nodes. */
+  ClusterView cachedCluster(ClusterView view, int node);
+
   /**
    * What each of the view's nodes is doing now. Those that do not answer within a second are left
    * out, as is a node of another cluster that answers in one's place. It throws if the right is

@@ -73,6 +73,13 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public ClusterView cachedCluster(ClusterView view, int node) {
+    var describe = new Operation.DescribeCluster(false);
+    Result result = await(start(only(addressOf(view, node)), describe, LEADER_TIMEOUT));
+    return expect(result, Result.Cluster.class).view();
+  }
+
+  @Override
   public List<NodeReport> inspect(ClusterView view) {
     List<CompletableFuture<Result>> answers =
         view.nodes().stream()
@@ -351,16 +358,16 @@ final class BlockingAdmin implements Admin {
   @Override
   public void vouch(int node, String reason) {
     ClusterView view = cachedCluster();
-    Address address =
-        view.nodes().stream()
-            .filter(status -> status.id() == node)
-            .map(status -> status.info().address())
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "node " + node + " is not known; give its address"));
-    vouchAt(address, new Operation.Vouch(view.clusterId(), node, reason));
+    vouchAt(addressOf(view, node), new Operation.Vouch(view.clusterId(), node, reason));
+  }
+
+  private static Address addressOf(ClusterView view, int node) {
+    return view.nodes().stream()
+        .filter(status -> status.id() == node)
+        .map(status -> status.info().address())
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("node " + node + " is not known; give its address"));
   }
 
   private void vouchAt(Address address, Operation.Vouch vouch) {

@@ -14,6 +14,7 @@ import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicRole;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,19 +52,33 @@ final class Observation {
 
   /** Empty if the node that answers does not know the topic. */
   static Optional<Observation> take(Admin admin, Identity identity) {
-    ClusterView view = admin.cachedCluster();
+    ClusterView seeds = admin.cachedCluster();
+    long began = System.nanoTime();
+    List<NodeReport> reports = admin.inspect(seeds);
+    // A seed that is cut off from its peers answers from an old directory.
+    Optional<ClusterView> newer =
+        reports.stream()
+            .filter(it -> it.directoryVersion() > seeds.version())
+            .max(Comparator.comparingLong(NodeReport::directoryVersion))
+            .map(it -> admin.cachedCluster(seeds, it.node()));
+    ClusterView view = newer.orElse(seeds);
     return view.topics().stream()
         .filter(it -> it.id() == identity.topic() && view.clusterId() == identity.clusterId())
         .findAny()
-        .map(topic -> take(admin, view, topic));
+        .map(topic -> of(began, view, topic, newer.map(admin::inspect).orElse(reports)));
   }
 
   static Observation take(Admin admin, ClusterView view, TopicInfo topic) {
+    return of(System.nanoTime(), view, topic, admin.inspect(view));
+  }
+
+  private static Observation of(
+      long beganNanos, ClusterView view, TopicInfo topic, List<NodeReport> reports) {
     return new Observation(
-        System.nanoTime(),
+        beganNanos,
         view,
         topic,
-        admin.inspect(view).stream()
+        reports.stream()
             .flatMap(it -> it.lanes().stream())
             .filter(it -> it.topic() == topic.id())
             .toList());
@@ -174,7 +189,14 @@ final class Observation {
     }
     Set<Long> doubtful = mayHavePassedOn(group);
     Offsets handled = Offsets.of(before.map(TopicState.Group::handled).orElse(List.of()));
+    var wasParked = new TreeSet<>(before.map(TopicState.Group::parked).orElse(List.of()));
     for (NodeReport.OfLane lane : lanes) {
+      // A release takes a slice back, for the messages that had not reached the dead letters.
+      for (var slice : cursorOf(group, lane).flatMap(it -> it.slices().stream()).toList()) {
+        wasParked.subSet(slice.range().start(), slice.range().end()).stream()
+            .filter(position -> slice.offset() < handled.at(lane.lane(), position))
+            .forEach(parked::add);
+      }
       cursorOf(group, lane)
           .flatMap(cursor -> cursor.slices().stream())
           .filter(slice -> slice.offset() < lane.endOffset() || !doubtful.contains(lane.lane()))

@@ -226,7 +226,9 @@ class ArchiveModelTest {
     topic.observeBy(0, 200);
     Manifest whileParked = topic.archive.newest();
     topic.parked.clear();
+    topic.standsStill = true; // A release that takes its slice back is not over.
     topic.observeBy(0, 200);
+    topic.standsStill = false;
     assertThat(ArchiveExpiry.run(topic.archive, Long.MAX_VALUE)).isPositive();
     topic.parked.add(PARKED);
     topic.observeBy(0, 200);

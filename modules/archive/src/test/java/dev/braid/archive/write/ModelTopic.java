@@ -60,6 +60,9 @@ final class ModelTopic implements Store {
   /** Those that the next observation shows, in both groups. */
   final List<ParkedSubKey> parked = new ArrayList<>();
 
+  /** Otherwise each observation draws the groups' progress anew, so that it may go back. */
+  boolean standsStill;
+
   private final Random random;
   private final List<Lane> lanes = new ArrayList<>();
   private final List<Seal> seals = new ArrayList<>();
@@ -253,7 +256,7 @@ final class ModelTopic implements Store {
   }
 
   private void observeOnly(int expired, double silentShare) {
-    for (int key = 0; key < 6; key++) {
+    for (int key = 0; key < 6 && !standsStill; key++) {
       for (int group = 0; group < progress.size(); group++) {
         progress
             .get(group)

@@ -2,7 +2,9 @@ package dev.braid.archive.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.TopicState;
+import dev.braid.client.Admin;
 import dev.braid.history.Offsets;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.DeadLetterPolicy;
@@ -14,7 +16,10 @@ import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -95,7 +100,38 @@ class ObservationTest {
   }
 
   @Test
-  void aLaneThatHasAlreadyDeletedAGroupUnparksNothing() {
+  void aSeedThatIsBehindDoesNotDecideWhichGroupsThereAre() {
+    Function<List<GroupInfo>, ClusterView> with =
+        it ->
+            new ClusterView(
+                1, it.size(), List.of(), List.of(), List.of(TOPIC), it, List.of(), List.of());
+    var ahead =
+        new NodeReport(
+            2, 1, 1, 0, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
+            null);
+    InvocationHandler nodes =
+        (_, method, arguments) ->
+            method.getName().equals("inspect")
+                ? List.of(ahead)
+                : with.apply(arguments == null ? List.of() : List.of(LEDGER));
+    Class<?>[] types = {Admin.class};
+    var admin = (Admin) Proxy.newProxyInstance(Admin.class.getClassLoader(), types, nodes);
+
+    Observation taken = Observation.take(admin, new Identity(1, 1, TOPIC.id())).orElseThrow();
+    assertThat(taken.update(state, archived, 1).groups()).hasSize(1);
+  }
+
+  @Test
+  void aReleasedSubKeyStaysParkedWhileItsSliceIsBehindWhatWasArchived() {
+    parkPosition5();
+    observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 3));
+    observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 9));
+    assertThat(state.groups().getFirst().parked()).containsExactly(5L);
+    observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 10));
+    assertThat(state.groups().getFirst().parked()).isEmpty();
+  }
+
+  private void parkPosition5() {
     observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 10));
     TopicState.Group was = state.groups().getFirst();
     var parking =
@@ -111,7 +147,11 @@ class ObservationTest {
     state =
         new TopicState(
             1, 1, TOPIC.settings(), state.listed(), List.of(), List.of(), List.of(parking));
+  }
 
+  @Test
+  void aLaneThatHasAlreadyDeletedAGroupUnparksNothing() {
+    parkPosition5();
     observe(
         TOPIC,
         List.of(LEDGER),
