@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.TopicSettings;
@@ -20,7 +19,6 @@ import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,8 +47,12 @@ class LaterHistoryTest {
     "5, DOWN, 200",
     "5, CUT_OFF, 5",
     "5, CUT_OFF, 200",
+    "4, REPLACED, 5",
+    "4, REPLACED, 200",
     "4, DOWN, 5",
-    "4, CUT_OFF, 5"
+    "4, DOWN, 200",
+    "4, CUT_OFF, 5",
+    "4, CUT_OFF, 200"
   })
   void theyAreCopiedThoughNoDirectoryHasChanged(int format, Third fate, int sends) {
     start(3, format);
@@ -91,12 +93,6 @@ class LaterHistoryTest {
     cluster.awaitWhole();
     two.getFirst().machine().kill();
     send(1);
-  }
-
-  @Test
-  @KnownBug(value = "later-history-goes-unnoticed", failure = "all that was saved")
-  void evenFromAReplacedNodeInFormat4() {
-    theyAreCopiedThoughNoDirectoryHasChanged(Format.FIRST_ROLLING, Third.REPLACED, 5);
   }
 
   @ParameterizedTest(name = "format {0}")

@@ -1,5 +1,6 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Lanes;
@@ -28,6 +29,12 @@ final class HistoryCheck {
   /** Empty for the controller's log. */
   private final Optional<LaneLog> log;
 
+  private final Runnable onCompared;
+
+  /** Null unless one is under way. */
+  private LastMessages comparison;
+
+  private Optional<Point> comparedAt = Optional.empty();
   private int followedTerm;
   private Optional<Point> kept = Optional.empty();
   private boolean lost;
@@ -37,7 +44,8 @@ final class HistoryCheck {
 
   private record Held(ReplicaId from, long epoch, LogMessage.Append append) {}
 
-  HistoryCheck(NodeContext node, ReplicaContext context, Replica replica, Optional<LaneLog> log) {
+  HistoryCheck(NodeContext node, ReplicaContext context, Replica replica, Optional<LaneLog> log, Runnable onCompared) {
+ this.onCompared = onCompared;
     this.node = node;
     this.context = context;
     this.replica = replica;
@@ -58,7 +66,11 @@ final class HistoryCheck {
     if (hasNothingToAsk() || isKept()) {
       return true;
     }
-    listedVoters().forEach(this::ask);
+    if (hasStamps()) {
+      listedVoters().forEach(this::ask);
+    } else {
+      node.metadata().log(context.log()).ifPresent(it -> it.voters().stream().filter(voter -> voter.node() == it.leader()).forEach(leader -> compareWith(leader, it.term())));
+    }
     return false;
   }
 
@@ -77,11 +89,14 @@ final class HistoryCheck {
   private void onAppend(ReplicaId from, long epoch, LogMessage.Append append) {
     if (replica.isContradictedBy(append)) {
       lost = true;
-    } else if (append.term() == followedTerm
-        || append.term() < replica.term()
-        || !replica.isOpen()) {
+    } else if (append.term() < replica.term() || !replica.isOpen()) {
       replica.receive(from, epoch, append);
-    } else if (beginsItsTerm(append) || hasNothingToAsk()) {
+    } else if (append.gap() && mustCompareBeforeRefilling()) {
+      held = new Held(from, epoch, append);
+      compareWith(from, append.term());
+    } else if (append.term() == followedTerm) {
+      replica.receive(from, epoch, append);
+    } else if (beginsItsTerm(append) || !hasStamps() || hasNothingToAsk()) {
       follow(new Held(from, epoch, append));
     } else {
       held = new Held(from, epoch, append);
@@ -104,9 +119,43 @@ final class HistoryCheck {
 
   private boolean hasNothingToAsk() {
     return log.isEmpty()
-        || node.format().get() < LogMessage.Aside.FORMAT
         || !replica.isOpen()
         || (replica.settledAt().isPresent() && ends().isEmpty());
+  }
+
+  private boolean hasStamps() {
+    return node.format().get() >= LogMessage.Aside.FORMAT;
+  }
+
+  private boolean mustCompareBeforeRefilling() {
+    return !hasStamps() && !hasNothingToAsk() && (comparedAt.isEmpty() || !comparedAt.equals(replica.settledAt()));
+  }
+
+  /** A leader of an earlier term may only be behind. */
+  private void compareWith(ReplicaId leader, int term) {
+    Optional<Point> applied = replica.settledAt().filter(it -> it.term() <= term);
+    if (comparison != null || applied.isEmpty()) {
+      return;
+    }
+    comparison =
+        new LastMessages(
+            node,
+            log.orElseThrow(),
+            leader.node(),
+            ends().stream().map(LogMessage.LaneEnd::lane).toList(),
+            verdict -> {
+              comparison = null;
+              comparedAt = applied;
+              onAnswer(leader, new LogMessage.OfHistory(applied.get(), verdict));
+              onCompared.run();
+            });
+    comparison.askNext();
+  }
+
+  void onRead(PeerMessage.CopierAnswer answer) {
+    if (comparison != null) {
+      comparison.onAnswer(answer);
+    }
   }
 
   private void ask(ReplicaId peer) {

@@ -227,7 +227,7 @@ final class HistoryCopier {
   /**
    * A replay has its old ID, and may land on its old offset. Only its time and its stamp differ.
    */
-  private static boolean beginAlike(Lane lane, Page own, Page live) {
+  static boolean beginAlike(Lane lane, Page own, Page live) {
     return firstOf(own).equals(firstOf(live))
         && HistoryStamps.before(lane.history(), live.from() + 1)
             .filter(it -> HistoryStamps.contradict(live.history(), it))
