@@ -115,12 +115,49 @@ class UnrepairedRollbackTest {
   }
 
   @Test
-  @KnownBug(value = "refused-after-a-rollback", failure = "has all its messages")
   void evenInFormat4() {
+    restartInFormat4();
+    evenIfAnotherTopicHasBeenCreatedSince("clicks", 3, "refunds");
+  }
+
+  @Test
+  @KnownBug(value = "refused-after-a-rollback", failure = "has all its messages")
+  void evenIfThatOtherTopicHasBeenDeletedAgain() {
+    restartInFormat4();
+    Rollback rollback = createRefundsOnAnAddedNode();
+    SimNode added = cluster.nodes().getLast();
+    added.machine().kill();
+    rollback.goBack();
+    world.runFor(5 * SECOND);
+    cluster.admin().createTopic("clicks", 3, TopicSettings.DEFAULT);
+    cluster.admin().call(new Operation.DeleteTopic("clicks"), Result.Done.class);
+
+    added.start();
+
+    emptyOnceItSaysSo(added);
+  }
+
+  private void restartInFormat4() {
     world = World.scripted();
     cluster = SimCluster.launch(world, 3, 1, Tuning.DEFAULT, Format.FIRST_ROLLING);
     createATopic();
-    evenIfAnotherTopicHasBeenCreatedSince("clicks", 3, "refunds");
+  }
+
+  @Test
+  void butInFormat4TooADeletedTopicStaysDeleted() {
+    restartInFormat4();
+    Rollback rollback = createRefundsOnAnAddedNode();
+    SimNode added = cluster.nodes().getLast();
+    added.machine().kill();
+    rollback.goBack();
+    world.runFor(5 * SECOND);
+    cluster.admin().call(new Operation.DeleteTopic("orders"), Result.Done.class);
+    cluster.admin().createTopic("clicks", 3, TopicSettings.DEFAULT);
+
+    added.start();
+    cluster.await("it stops", () -> !added.isRunning());
+
+    assertThat(cluster.admin().view().topics()).map(it -> it.name()).containsExactlyInAnyOrder("clicks", "refunds");
   }
 
   @Test

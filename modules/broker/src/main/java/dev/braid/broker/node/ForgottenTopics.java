@@ -1,5 +1,7 @@
 package dev.braid.broker.node;
 
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicRole;
@@ -23,9 +25,29 @@ final class ForgottenTopics {
                     it.id() > cluster.lastId()
                         || own.lastChanges()
                             .creationOf(it.id())
-                            .filter(at -> !cluster.knows(at))
-                            .isPresent())
+                            .map(at -> !cluster.knows(at))
+                            .orElseGet(() -> neverNumberedItsLanes(cluster, own, it.id())))
             .toList();
+  }
+
+  /**
+   * In one history, the numbers of starting lanes rise with their topics' IDs. Unlike those, none is
+   * left out after a restart.
+   */
+  private static boolean neverNumberedItsLanes(ClusterMetadata cluster, ClusterMetadata own, int topic) {
+    long next =
+        startingLanes(cluster)
+            .filter(it -> it.topic() > topic)
+            .mapToLong(it -> Ids.numberOf(it.id()))
+            .min()
+            .orElse(cluster.lastLaneNumber() + 1);
+    return !cluster.lastChanges().hasRecovered()
+        && cluster.topic(topic).isEmpty()
+        && startingLanes(own).anyMatch(it -> it.topic() == topic && Ids.numberOf(it.id()) >= next);
+  }
+
+  private static Stream<LaneInfo> startingLanes(ClusterMetadata directory) {
+    return directory.lineage().lanes().stream().filter(it -> it.parents().isEmpty());
   }
 
   boolean isEmpty() {
