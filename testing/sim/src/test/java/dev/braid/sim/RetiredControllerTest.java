@@ -209,6 +209,48 @@ class RetiredControllerTest {
     assertThat(stray.isSaved()).isFalse();
   }
 
+  /** The second old disk testifies, but takes no epoch until it hears the third replica. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void norBesideAReplicaThatWasCutOffThroughout(int which) {
+    founders.getLast().start();
+    IntStream.range(0, 6).forEach(_ -> cluster.addNode());
+    world.runFor(90 * SECOND);
+    List<LogInfo> logs = cluster.admin().view().logs();
+    LogInfo log =
+        logs.stream()
+            .filter(it -> Collections.disjoint(nodesOf(it), nodesOf(logs.getFirst())))
+            .findFirst()
+            .orElseThrow();
+    cluster.admin().move(cluster.admin().laneOf("orders", "stray", "").id(), log.id());
+    world.runFor(3 * SECOND);
+    SimProducer producer = cluster.producer("orders");
+    world.network().isolate(producer.machine());
+    List<SimNode> three = nodesOf(log);
+    SimNode cutOff = three.get(which);
+    List<SimNode> two = three.stream().filter(it -> it != cutOff).toList();
+    List<SimDisk.Backup> copies = two.stream().map(it -> it.machine().disk().backUp()).toList();
+    world.network().isolate(cutOff.machine());
+    world.runFor(45 * SECOND);
+    retire(two);
+    world.runFor(40 * SECOND);
+
+    world.network().heal();
+    for (SimNode later : cluster.nodes()) {
+      if (!three.contains(later)) {
+        three.forEach(it -> world.network().cut(later.machine(), it.machine()));
+        world.network().cut(later.machine(), producer.machine());
+      }
+    }
+    world.network().cut(two.getLast().machine(), cutOff.machine());
+    Sent stray = producer.send("stray", "");
+    two.forEach(it -> it.machine().disk().restore(copies.get(two.indexOf(it))));
+    two.forEach(SimNode::start);
+    world.runFor(20 * SECOND);
+
+    assertThat(stray.isSaved()).as("acknowledged by an old disk").isFalse();
+  }
+
   @Test
   void oneThatWasOnlyDownRejoinsAndSoDoTheOthersOnceEmptied() {
     retire(founders);

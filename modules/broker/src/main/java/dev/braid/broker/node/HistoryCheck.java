@@ -76,6 +76,9 @@ final class HistoryCheck {
 
   /** Passes on to the replica whatever it may hear. */
   void receive(ReplicaId from, long epoch, LogMessage message) {
+    if (log.isPresent() && !log.get().members.admits(from, message)) {
+      return;
+    }
     switch (message) {
       case LogMessage.AskHistory question -> log.ifPresent(it -> answer(it, from, question));
       case LogMessage.OfHistory answer -> onAnswer(from, answer);

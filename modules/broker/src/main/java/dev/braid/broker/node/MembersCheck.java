@@ -1,5 +1,7 @@
 package dev.braid.broker.node;
 
+import java.util.Set;
+import java.util.TreeSet;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.log.Epochs;
 import dev.braid.log.LogMessage;
@@ -28,6 +30,9 @@ final class MembersCheck {
   /** Those of processes that are known to be on no retired disk. */
   private List<Epochs.Latest> cleared = List.of();
 
+  /** Those heard to inquire while this process is not cleared. They may have no new epoch yet. */
+  private final Set<ReplicaId> restarting = new TreeSet<>();
+
   private boolean passed;
   private boolean vouched;
   private boolean asking;
@@ -50,11 +55,33 @@ final class MembersCheck {
     vouched = true;
   }
 
+  /** A leader that has not restarted may know of this replica's restart, and not of another's. */
+  boolean admits(ReplicaId from, LogMessage message) {
+    if (message instanceof LogMessage.Inquire) {
+      restarting.add(from);
+    }
+    return restarting.isEmpty()
+        || !(message instanceof LogMessage.Append)
+        || restarting.contains(from)
+        || replica.voters().stream().noneMatch(restarting::contains)
+        || isTrusted();
+  }
+
+  private boolean isTrusted() {
+    return isCleared(context.self()) || vouched || needsNone(replica.voters());
+  }
+
+  private boolean isCleared(ReplicaId voter) {
+    return Epochs.find(voter, cleared) == epochs.of(voter);
+  }
+
   /** Says whether the replica may serve. Call it at each tick. */
   boolean review(LinearizableReads reads, boolean controllerAnswers) {
     List<ReplicaId> voters = replica.voters();
-    long restarted =
-        voters.stream().filter(it -> Epochs.find(it, cleared) != epochs.of(it)).count();
+    if (!restarting.isEmpty() && isTrusted()) {
+      restarting.clear();
+    }
+    long restarted = voters.stream().filter(it -> !isCleared(it) || restarting.contains(it)).count();
     passed = 2 * restarted <= voters.size() || vouched || needsNone(voters);
     // A follower that keeps up has taken its epoch, so no second restart is yet to show.
     if ((passed && replica.keepingUp().size() + 1 >= voters.size())
