@@ -40,6 +40,18 @@ There the rows have never been sent, and must be stored with no operator. So the
 
 Nor can it be undone: each history may have delivered its copy by then. Hiding one from later reads would spare only some groups, and would make every read search the topic.
 
+A second model tried to break this argument. **Its verdict is that it holds,** while a power cut must heal with no operator (N6).
+
+| Attempt | Why it fails |
+| --- | --- |
+| Hold named sends after a restart, until every log has reported | The old disks do not know that the forgotten log exists |
+| Record a node or a move on the old disks first | The snapshots are older than the record |
+| Have the producer show its last receipt | A new process has only its name and its rows. A row that was stored and never answered has no receipt |
+| Hold named sends for a fixed time | The forgotten nodes may stay away for longer |
+| Drop the forgotten log's copy when it returns | Both receipts have been given, and groups may have had both copies |
+
+The stop that is possible is already made: a producer that has seen the lost lanes stops.
+
 By reading, with no script:
 
 - The search misses a repeat that retention has already dropped, and a replay while the copier stalls for over 5 s.

@@ -26,6 +26,19 @@ A register of numbers, on any quorum, would be out of reach of one side. Without
 
 Asking every log only when a producer starts would miss copies that run together, and would still stop a restarted producer for a log that it does not use. Neither was built.
 
+## A second opinion
+
+Another model tried to break this argument. **Its verdict is that it holds:** no rule refuses every reuse and keeps B14.
+
+| Attempt | Why it fails |
+| --- | --- |
+| Lease each name to one copy | A producer that restarts out of the lease's reach could not write to a healthy lane |
+| Choose the log by the number | A sub-key's messages would then be in many logs, with no order |
+| Remember the numbers in the client | The second use comes from another process |
+| Compare the logs afterwards | Both answers have been given by then |
+
+The argument does not cover the marked test, which has no cut. A new process could ask every log, and go on without those that are slow to answer. That would pass the test, and still miss a reuse in any failover, so no caller could rely on it.
+
 ## Test
 
 `ProvedDuplicatesTest.aNumberThatIsReusedInAnotherLogIsAConflict`. `DisagreeingCopiesTest.aNameIsServedOnBothSidesOfAPartition` shows the first two steps.

@@ -21,14 +21,21 @@ In both cases the node now [copies its messages](../final-copy.md) into the clus
 
 If the cluster never knew one of its topics, the node has the controller create it, under a new ID and with no groups (`ForgottenTopics`). A topic that has that name, owner and number of starting lanes takes the messages instead. If another has the name, the new one is `NAME.ID`.
 A deleted topic must not come back, so from format 5 the metadata records where each topic was created.
+An older topic is told by its starting lanes. In one history their numbers rise with their topics' IDs. So a cluster that has given one of them to a later topic never knew this one.
 
-The bug stays open, since only [an export](../../docs/export.md#when-there-are-two-histories) reads these. The node says so.
+## What is given up
 
-- A forgotten topic from before format 5, once the cluster has given out a higher ID. Nothing tells it from a deleted one. Nor is a standby or a half-restored topic created again.
+Only [an export](../../docs/export.md#when-there-are-two-histories) reads these. The node deletes nothing, stops with status 2, and says so.
+
+- A forgotten topic from before format 5, once the cluster has given out a higher ID, if lane numbers prove nothing. That is so once either side's starting lanes are gone, or the cluster has merged another history. Nor is a standby or a half-restored topic created again.
 - A lane that cannot be compared: retention has dropped the place where the histories part, or both have sealed its parent.
 - A log's last entry, if no replaced node knows that it was committed, and their directories are only behind.
 - Anything, if every voter of the controller went back past a restart. That is taken for a restore.
 - By reading, a node whose offer is refused for good, as when its directory is too large for one entry.
+
+In the first four, a harmless past leaves the same records. The topic was deleted, the messages were delivered and dropped, the entry never committed, or the restore was meant.
+A rule that copies here copies there too. It would undo a delete or a restore, repeat old payments, or store a send that was never saved. So the node stops, and an operator who knows which past it was decides.
+No such argument covers a standby, a half-restored topic or the last case. No script shows those, and no fix was tried.
 
 ## Cost
 
@@ -36,4 +43,4 @@ A restore from snapshots of running nodes that is not declared gets back the mes
 
 ## Test
 
-`UnrepairedRollbackTest`, with a marked case for a forgotten topic in format 4.
+`UnrepairedRollbackTest`, with a marked case in format 4: the topic that took the forgotten one's lane numbers has been deleted.

@@ -16,11 +16,16 @@ X takes its [epoch](readmitted-disk.md) when it joins, and from then on may ackn
 
 A trial let a vouch waive the absent witness for a superseded disk. The marked case then passed, but `nobodyMayVouchForASupersededDisk` elected a leader that lacked acknowledged entries. It was dropped.
 
-By this argument, no rule mends both cases of the test. Call the lost replica L, and the third T.
+By this argument, no rule for how X joins mends both cases of the test. Call the lost replica L, and the third T.
 
 Y may count as intact only if X has acknowledged nothing, and with L gone only T can say so. So X would have to tell T before it first acknowledges to L; and, since either may be the one that is lost, tell L before it first acknowledges to T.
 To copy the log before taking an epoch is one such rule. But then X can acknowledge nothing once either is gone, and the case that works today, with T in sync, stops; for good, if X is a restored backup and there is no Y.
 That is the likelier case, so the rule is left as it is. [A pledge](../pledges.md) does not help, since L was lost before there was one.
+
+A second model found a gap in that argument: X can also say what it has acknowledged, if it outlives L, as it does in the test. X could bind itself never to work with L, and leave its term and last entry with T. Y could then count as intact if it had that entry.
+That was not built. It is a new kind of pledge, which needs a stored format and a model, and a mistake in it would turn this stop into a silent loss. It does nothing if X fails with L, and there the argument holds.
+
+So the bug is given up because the trial failed, and not because every fix is impossible. The log refuses to serve, and no disk loses a message.
 
 The way out is [an export](../../docs/export.md#when-a-log-cannot-reopen) of the folders of X, Y and T, which gives every message that any of them has.
 

@@ -23,6 +23,9 @@ Every voter of the controller now dials, so an election leaves no gap.
 
 Old disks that never held the controller are not dialled. So once most voters of a log on such nodes have restarted, it serves only after a quorum read of the controller still lists its leader (`MembersCheck`). A replica that gets no answer declines the lead.
 
+That check once counted a restart only by its new epoch. So a replica that had been cut off throughout served beside one old disk, if the second testified but could not finish its own check.
+Now a restarted replica that hears another voter inquire counts that one too. Until it is cleared, it follows no leader that has not restarted.
+
 A second cluster that is found [copies its messages](../final-copy.md) to the later one, and then stops.
 
 A client that has seen the later history refuses the earlier one. Each node tells its clients the generations of the controller's oldest and newest voters (`Reply.Voters`). `Link` believes nothing from a node whose newest is older than any oldest that it has heard.
@@ -32,6 +35,16 @@ The directory's version could not serve: the second cluster's rises too, and a c
 
 Old disks of a log that shared a node with the controller wait 500 ms, and then serve if no dial has come: the later cluster is down, frozen or cut off from them. Those of a whole controller [cannot tell this from a power cut](../retired-controller.md#what-nothing-can-notice).
 The later cluster lacks what they acknowledge until it finds them, and for good if it never does. So empty a retired node's folder.
+
+That case is given up, since no fix is possible while a power cut heals with no operator (N6). A second model tried to break the argument, and could not.
+
+| Attempt | Why it fails |
+| --- | --- |
+| Mark a disk when its node retires | The snapshot is older than the mark |
+| Refuse a disk that has been still for too long | A power cut can last as long as a controller takes to move |
+| Notice a copy by its files' inodes or times | A snapshot of the device keeps them |
+| Ask a witness outside the three | A cluster of three has none, and its snapshots name no later node |
+| Wait longer for the dial | The later cluster may be out of reach for longer still |
 
 Only a Java client of this release refuses them, in format 5, and only until it restarts. It cannot if the voters were replaced under their own node IDs, since those keep their generations.
 
@@ -43,7 +56,7 @@ By reading, with no script:
 ## Cost
 
 Once three voters have left, each voter makes five dials a second to each of up to twelve addresses. For half a second after its restart, a node confirms no map, and as a leader takes no command or append.
-While the controller is down, a log [waits](restart-without-a-controller.md) if two of its voters restart together. A vouch or `trust-disk` ends that wait. A log that shares a node with the controller has none.
+While the controller is down, a log [waits](restart-without-a-controller.md) if two of its voters restart together, or one while another is catching up. A vouch or `trust-disk` ends that wait. A log that shares a node with the controller has none.
 A running client refuses a node that has missed the whole of the controller's move, until that has caught up.
 The wait was first built for every log. Writes then waited over 5 s in 4 seeds of 200 (1135, 1151, 1152 and 1158).
 

@@ -157,7 +157,9 @@ class UnrepairedRollbackTest {
     added.start();
     cluster.await("it stops", () -> !added.isRunning());
 
-    assertThat(cluster.admin().view().topics()).map(it -> it.name()).containsExactlyInAnyOrder("clicks", "refunds");
+    assertThat(cluster.admin().view().topics())
+        .map(it -> it.name())
+        .containsExactlyInAnyOrder("clicks", "refunds");
   }
 
   @Test

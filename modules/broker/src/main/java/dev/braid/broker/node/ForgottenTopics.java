@@ -1,8 +1,8 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
-import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicRole;
 import java.util.List;
@@ -31,10 +31,11 @@ final class ForgottenTopics {
   }
 
   /**
-   * In one history, the numbers of starting lanes rise with their topics' IDs. Unlike those, none is
-   * left out after a restart.
+   * In one history, the numbers of starting lanes rise with their topics' IDs. Unlike those, none
+   * is left out after a restart.
    */
-  private static boolean neverNumberedItsLanes(ClusterMetadata cluster, ClusterMetadata own, int topic) {
+  private static boolean neverNumberedItsLanes(
+      ClusterMetadata cluster, ClusterMetadata own, int topic) {
     long next =
         startingLanes(cluster)
             .filter(it -> it.topic() > topic)

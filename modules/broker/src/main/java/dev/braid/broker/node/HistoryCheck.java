@@ -1,7 +1,7 @@
 package dev.braid.broker.node;
 
-import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.log.LogMessage;
@@ -44,8 +44,13 @@ final class HistoryCheck {
 
   private record Held(ReplicaId from, long epoch, LogMessage.Append append) {}
 
-  HistoryCheck(NodeContext node, ReplicaContext context, Replica replica, Optional<LaneLog> log, Runnable onCompared) {
- this.onCompared = onCompared;
+  HistoryCheck(
+      NodeContext node,
+      ReplicaContext context,
+      Replica replica,
+      Optional<LaneLog> log,
+      Runnable onCompared) {
+    this.onCompared = onCompared;
     this.node = node;
     this.context = context;
     this.replica = replica;
@@ -69,7 +74,13 @@ final class HistoryCheck {
     if (hasStamps()) {
       listedVoters().forEach(this::ask);
     } else {
-      node.metadata().log(context.log()).ifPresent(it -> it.voters().stream().filter(voter -> voter.node() == it.leader()).forEach(leader -> compareWith(leader, it.term())));
+      node.metadata()
+          .log(context.log())
+          .ifPresent(
+              it ->
+                  it.voters().stream()
+                      .filter(voter -> voter.node() == it.leader())
+                      .forEach(leader -> compareWith(leader, it.term())));
     }
     return false;
   }
@@ -131,7 +142,9 @@ final class HistoryCheck {
   }
 
   private boolean mustCompareBeforeRefilling() {
-    return !hasStamps() && !hasNothingToAsk() && (comparedAt.isEmpty() || !comparedAt.equals(replica.settledAt()));
+    return !hasStamps()
+        && !hasNothingToAsk()
+        && (comparedAt.isEmpty() || !comparedAt.equals(replica.settledAt()));
   }
 
   /** A leader of an earlier term may only be behind. */

@@ -8,6 +8,7 @@ import dev.braid.broker.storage.PageRequest;
 import dev.braid.broker.storage.Pages;
 import dev.braid.broker.storage.ReadResult;
 import dev.braid.log.LogMessage;
+import dev.braid.log.LogMessage.OfHistory.Verdict;
 import dev.braid.log.Point;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
@@ -19,7 +20,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import dev.braid.log.LogMessage.OfHistory.Verdict;
 
 /**
  * Stands in for {@link LogMessage.AskHistory} in format 4, which has no stamps. It reads the last

@@ -1,7 +1,5 @@
 package dev.braid.broker.node;
 
-import java.util.Set;
-import java.util.TreeSet;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.log.Epochs;
 import dev.braid.log.LogMessage;
@@ -11,6 +9,8 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Keeps old disks from serving a log that has left them. That takes a restart of most of its
@@ -81,7 +81,8 @@ final class MembersCheck {
     if (!restarting.isEmpty() && isTrusted()) {
       restarting.clear();
     }
-    long restarted = voters.stream().filter(it -> !isCleared(it) || restarting.contains(it)).count();
+    long restarted =
+        voters.stream().filter(it -> !isCleared(it) || restarting.contains(it)).count();
     passed = 2 * restarted <= voters.size() || vouched || needsNone(voters);
     // A follower that keeps up has taken its epoch, so no second restart is yet to show.
     if ((passed && replica.keepingUp().size() + 1 >= voters.size())
