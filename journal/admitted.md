@@ -19,11 +19,12 @@ Each limit that the bug pages, tests, journal or manual of a5a6928b admitted, an
 | frozen-copier-repeats | copies | fixed | [its page](bugs/frozen-copier-repeats.md) |
 | promotion-skips-expired, standby-drops-what-a-group-is-owed | copies | fixed | [its page](bugs/promotion-skips-expired.md) |
 | copies-are-asynchronous, outbox-under-a-restored-cluster | copies | granted by the brief | Every replica has been lost or put back, and B8 needs a majority to survive |
-| old-site-acknowledges-after-a-promotion, old-tail-is-not-appended | copies | not tried: no fix with two sites | The messages stay at the old site. A source cannot tell a promoted standby from a dead one, so stopping it would take a third site |
-| named-replay-stored-again | producers | not tried: outside the brief | It takes another cluster, or 7 days. The copy has the original ID, unless the principal differs too |
-| credentials-rename-producers | producers | not tried: J21 promises it | If principals shared names, one could stop another's producer |
+| old-site-acknowledges-after-a-promotion, old-tail-is-not-appended | copies | shown, with no loss. The operator chooses it by `--force` | With no copier running, the old site acknowledged 20 messages after a promotion. The new site had none of them, and the runbook's tail had all 20. A source cannot tell a promoted standby from a dead one, so stopping it would take a third site |
+| named-replay-stored-again | producers | open | [Its page](bugs/named-replay-stored-again.md) |
+| credentials-rename-producers | producers | open | [named-replay-stored-again](bugs/named-replay-stored-again.md): 50 replayed rows were stored again, under new IDs |
 | restore-right-forges-messages | copies | not tried: H6 needs it | A restore must give messages their old IDs |
-| copies-get-new-times, switch-dies-after-the-fence | copies | not tried | [The manual](../docs/second-site.md) states both. A copy is later than its original, so a seek to a time gives more, not less |
+| copies-get-new-times | copies | open | [Its page](bugs/copies-get-new-times.md) |
+| switch-dies-after-the-fence | copies | no loss shown | A switch was killed once at the fence, and once at the promotion. Run again, each ended with 0. The new site had all 200 messages once, and a group that had handled them got none again. The second left that group at the old site, as [the manual](../docs/second-site.md) says |
 | undeclared-restore-skips | disks | fixed, in format 5 | `RolledBackClientsTest.soItIsIfEveryDiskGoesBackAndNoRestoreIsDeclared` |
 | copier-can-miss-a-rollback | disks | fixed, in format 5 | [copier-through-a-rollback](bugs/copier-through-a-rollback.md) |
 | mirror-misses-a-rollback | disks | fixed in format 5, for the 20-bit fingerprint | A standby also compares 32 bits of [the stamp](history-stamps.md). A forced promotion still asks the source nothing |

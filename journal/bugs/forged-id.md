@@ -35,4 +35,4 @@ That of [clones-share-ids](clones-share-ids.md). In format 5, with credentials, 
 
 ## Test
 
-Cannot be tested: a forgery takes about 2⁵⁷ hashes, which is months of a graphics card. `SharedProducerIdTest` and `ProvedDuplicatesTest.anotherPrincipalCannotPassANamesNumbers` show what one no longer achieves.
+`NamedLimitsTest.aPrincipalThatComesFirstShutsNoNameOut` is marked. Its forger is given the ID, since the search takes months of a graphics card. `SharedProducerIdTest` and `ProvedDuplicatesTest.anotherPrincipalCannotPassANamesNumbers` show what a forgery no longer achieves.
