@@ -1320,4 +1320,23 @@ Afterwards A1 came to compare every `lane` row and to require a log time, each w
 
 A second reader checked three later changes. `GrowthTest` has its old limit again. `SickNodeTest`'s set-up allows one move by the controller beside its own two, bounded as the reader asked. `LostNewsIT` is out of CI again, which is **weaker**: put back all but `lost-with-the-controller nodes`.
 
-`GrpcCrowdIT` is out of CI too, which is **weaker**, and which no second reader has checked. Beside the simulator's tests it delivered 49,218 of 75,025 messages in its 90 s. The same build passed on cores of its own, with the node's loop 84% busy.
+`GrpcCrowdIT` is out of CI too, which is **weaker**. Beside the simulator's tests it delivered 49,218 of 75,025 messages in its 90 s. The same build passed on cores of its own, with the node's loop 84% busy.
+
+## What no reader had seen, up to df795ebf
+
+A model that wrote none of these read them. It did not read the two old entries on the audit that say the same.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `GrpcCrowdIT` (f553c3d4) | Left out of CI after it failed | **Weaker, and against the rule,** since nothing replaced it. Its 90 s do judge speed. But it was the test that a backlog larger than the heap leaves a node running, and its second case, of one principal that takes all the memory, went too without having failed. CI now runs both on a small heap, as `GrpcSharesIT`, which asks only that the workers move on. A thousand connections are still not tried in CI |
+| `LostNewsIT` (5e70174c) | Left out of CI | **Still weaker.** Thirteen cases of fixed losses are out for the set-up of one |
+| Six marks (94c56612) | Lost `sometimes` | Stricter. A fix now shows, and the other cases must pass |
+| `CurrentAnswersTest` (94c56612, 0e987177) | Watches for 3 s, and gains a full disk | Stricter. The old case is kept |
+| `GuardedDeleteTest`, `StandbyTest` (94c56612) | The topic must survive; a case with no wait | Stricter |
+| The check's A1, and `selftest.py` (cbc926b8) | Compares every `lane` row, and wants a log time | Stricter. The good record's one time of 0 had to become 1, and each new rule has a planted damage |
+| `test_client.py` (cbc926b8) | Accepts a refusal only before grpcio 1.80 | Stricter |
+| `GrowthTest` (b5621ea3) | Unmarked, with its old limit | Stricter |
+| `SickNodeTest` (e769f602, 2feff49c) | Its set-up allows a third move | As strict on what it tests. It names its own two moves, and nothing after the fault changed |
+
+`ControllerWaitsTest` now plants a wait just outside the excuse for restart-without-a-controller: with the controller in reach, long after a restart, after one restart, and after the controller's return. It also shows that an old log passes for none of the new ones that `KnownStops` ignores.
+Three gaps remain. The excuse for a new log among drained nodes has no planted violation. `isNewAndAwaitsTheController` still believes the replica's text. And `WriteProbes` has only 12 keys, which miss one lane of six and three of nine, so it times no write to those lanes.

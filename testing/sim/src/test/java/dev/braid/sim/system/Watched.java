@@ -75,7 +75,7 @@ final class Watched {
         .orElseThrow();
   }
 
-  private List<SimNode> votersOf(int log) {
+  List<SimNode> votersOf(int log) {
     return cluster.admin().view().log(log).orElseThrow().voters().stream()
         .map(voter -> cluster.nodes().get(voter.node() - 1))
         .toList();
