@@ -30,4 +30,5 @@ The client's timeouts remain. A frozen node can tell its clients nothing, and Ka
 
 ## Test
 
-Cannot be tested: by a marked test, since at these timeouts it depends on which node the client asks. `testing/check/run kafka` shows it in some runs, as B14.
+`FrozenGatewayIT` is marked. It freezes the gateway of a Java client that has default timeouts. Its control freezes another node, and is answered within 5 s. It judges real time, so CI leaves it out.
+With timeouts of 1 s, the wait depends on which node the client asks. `testing/check/run kafka` shows that in some runs, as B14.

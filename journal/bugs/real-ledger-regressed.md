@@ -25,4 +25,4 @@ The change stays, since it shortens the longest writes. But seven runs of eight 
 
 ## Test
 
-Cannot be tested: it takes 32 quiet cores. `./braid bench run workloads/real-ledger.yaml --seed 301` shows it.
+`SlowLedgerIT.soDoesOneWithARealLedger` is marked. It takes 32 quiet cores, so CI leaves it out, and **it has yet to be run on them.** The cause is untraced, so there is nothing for a simulated test to model. The figures above are from `./braid bench run workloads/real-ledger.yaml --seed 301`.

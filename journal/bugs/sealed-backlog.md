@@ -64,4 +64,4 @@ After a seal, a producer whose window was narrow takes a few round trips to wide
 
 ## Test
 
-Cannot be tested: what remains is a measurement, which takes 18 cores with nothing else on them.
+`OversizedSaleTest.itWaitsInItsProducersAndOtherKeysDoNot` is marked, and shows other keys' wait in simulated time. The waits of many seconds are a measurement, which takes 18 cores with nothing else on them.

@@ -31,4 +31,4 @@ Up to 1 ms for each send, and up to 4% of the brokers' CPU, while a loop is load
 
 ## Test
 
-Cannot be tested: speed is shown only in a benchmark. Run `BENCH_TLS=/tmp/keys ./braid bench run workloads/flash-sale.yaml --seed 301` on 32 quiet cores.
+`SlowLedgerIT.soDoesOneWithTls` is marked. It takes 32 quiet cores, so CI leaves it out, and **it has yet to be run on them.** The simulator cannot show the bug, since it has no TLS. The figures above are from `BENCH_TLS=/tmp/keys ./braid bench run workloads/flash-sale.yaml`.

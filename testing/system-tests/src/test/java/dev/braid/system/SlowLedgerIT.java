@@ -8,30 +8,50 @@ import dev.braid.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The workload of 400 slow workers, judged by its runner. It needs a large and quiet machine. */
+/** Whole sales, judged by their runner. They need a quiet machine of 32 cores. */
 @Tag("slow")
 @Timeout(value = 20, unit = TimeUnit.MINUTES)
 class SlowLedgerIT {
   private static final int COULD_NOT_RUN = 2;
+  private static final String OTHERS_WAITED = "a promise of time.* quiet_worst_second_p99_ms is ";
 
   @Test
   @KnownBug(value = "slow-ledger", failure = "a promise of time", sometimes = true)
   void aSaleKeepsThePromisesAboutTime(@TempDir Path out) throws IOException {
+    assertTimely("slow-ledger", Map.of(), out);
+  }
+
+  @Test
+  @KnownBug(value = "real-ledger-regressed", failure = OTHERS_WAITED, sometimes = true)
+  void soDoesOneWithARealLedger(@TempDir Path out) throws IOException {
+    assertTimely("real-ledger", Map.of(), out);
+  }
+
+  @Test
+  @KnownBug(value = "slow-sale-with-tls", failure = OTHERS_WAITED, sometimes = true)
+  void soDoesOneWithTls(@TempDir Path out) throws IOException {
+    assertTimely("flash-sale", Map.of("BENCH_TLS", out.resolve("keys").toString()), out);
+  }
+
+  private static void assertTimely(String workload, Map<String, String> environment, Path out)
+      throws IOException {
     Path log = out.resolve("log");
     Path report = out.resolve("report.json");
-    Process run =
+    ProcessBuilder runner =
         new ProcessBuilder(
-                "./braid", "bench", "run", "workloads/slow-ledger.yaml", "--report=" + report)
+                "./braid", "bench", "run", "workloads/" + workload + ".yaml", "--report=" + report)
             .directory(Path.of("../..").toFile())
             .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
+            .redirectOutput(log.toFile());
+    runner.environment().putAll(environment);
+    Process run = runner.start();
     int status = run.onExit().join().exitValue();
 
     assumeTrue(status != COULD_NOT_RUN, Files.readString(log));
