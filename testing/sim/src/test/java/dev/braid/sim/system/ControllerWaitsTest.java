@@ -95,7 +95,7 @@ class ControllerWaitsTest {
           assertThatThrownBy(this::awaitTheProbes).hasMessageStartingWith("BRIEF");
         }
         case "the controller is in reach" -> {
-          probeFor(5 * SECOND);
+          probeFor(SECOND);
           plantAndRestart(voters);
           assertThatTheWaitIsNotExcused();
           assertThatThrownBy(this::awaitTheProbes).hasMessageStartingWith("BRIEF");
@@ -125,7 +125,7 @@ class ControllerWaitsTest {
 
     /** The probes' few keys miss some logs. The story goes on in the one that gets most. */
     private void probeFor(long nanos) {
-      probes.sendFor(nanos, 1);
+      probes.sendFor(nanos, 10);
       List<LaneInfo> lanes =
           it.cluster.admin().openLanes("probes").stream()
               .filter(lane -> Collections.disjoint(it.votersOf(lane.log()), it.controller))
@@ -142,10 +142,10 @@ class ControllerWaitsTest {
 
     /** Returns once the controller has a leader again. */
     private void sendWhileTheControllerIsAway() {
-      probeFor(12 * SECOND);
+      probeFor(6 * SECOND);
       stopTheController();
       restart(voters);
-      it.world.runFor(13 * SECOND);
+      it.world.runFor(7 * SECOND);
       awaitTheWait();
       assertThat(it.stops.match()).isNotEmpty();
       assertThat(probes.marks()).contains("known bug " + Restarts.WITHOUT_A_CONTROLLER);
