@@ -80,6 +80,9 @@ public interface Admin extends AutoCloseable {
   /** Creates the group, unless it exists. */
   void ensureGroup(String topic, String group, GroupSettings settings);
 
+  /** The same for a mirror's copiers, whose relaxed group has a name that no other may have. */
+  void ensureCopiers(String topic, String group);
+
   /** Makes a group read again, or skip, from a start as in {@link GroupSettings}. */
   void seekGroup(String topic, String group, long startMillis);
 

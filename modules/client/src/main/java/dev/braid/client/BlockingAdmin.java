@@ -140,7 +140,24 @@ final class BlockingAdmin implements Admin {
 
   @Override
   public void ensureGroup(String topic, String group, GroupSettings settings) {
+    requireUnlikeAMirrors(group, settings);
     call(new Operation.EnsureGroup(topic, group, settings), Result.Done.class);
+  }
+
+  static void requireUnlikeAMirrors(String group, GroupSettings settings) {
+    if (!settings.strict() && group.matches("mirror-[0-9a-f]{8}")) {
+      throw new IllegalArgumentException(
+          "a relaxed group called "
+              + group
+              + " would be taken for a mirror's, and left out of a switch or a restore: choose"
+              + " another name");
+    }
+  }
+
+  @Override
+  public void ensureCopiers(String topic, String group) {
+    GroupSettings relaxed = GroupSettings.DEFAULT.withStrict(false);
+    call(new Operation.EnsureGroup(topic, group, relaxed), Result.Done.class);
   }
 
   @Override

@@ -85,8 +85,7 @@ class MirrorGapsIT {
 
   @Test
   void aSwitchWaitsForAGroupThatIsOwedWhatTheStandbyHasDropped() throws IOException {
-    east.admin.ensureGroup(
-        "pay", CopyKind.MIRROR.groupOf(1), GroupSettings.DEFAULT.withStrict(false));
+    east.admin.ensureCopiers("pay", CopyKind.MIRROR.groupOf(1));
     send();
     Process copier = startCopier();
     try {
@@ -106,8 +105,7 @@ class MirrorGapsIT {
 
   @Test
   void aPromotionKeepsWhatANewGroupIsOwed() throws IOException {
-    east.admin.ensureGroup(
-        "pay", CopyKind.MIRROR.groupOf(1), GroupSettings.DEFAULT.withStrict(false));
+    east.admin.ensureCopiers("pay", CopyKind.MIRROR.groupOf(1));
     send();
     Process copier = startCopier();
     try {

@@ -9,7 +9,6 @@ import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
-import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.SlicePages;
 import dev.braid.protocol.model.TopicInfo;
@@ -67,7 +66,7 @@ record Pairing(SiteTopic source, SiteTopic standby, GroupInfo copiers) {
   /** Once the group holds retention, what had expired before is marked as copied. */
   private static void bind(Admin from, SiteTopic standby) {
     String name = standby.topic().ownName();
-    from.ensureGroup(name, groupOf(standby), GroupSettings.DEFAULT.withStrict(false));
+    from.ensureCopiers(name, groupOf(standby));
     ClusterView view = from.cluster();
     SiteTopic source = new SiteTopic(from, view, mirrorable(view, name));
     Expired.requireNoneOwed(source);

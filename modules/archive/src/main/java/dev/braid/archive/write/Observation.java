@@ -229,7 +229,7 @@ final class Observation {
 
   /** Whether a parked sub-key may be in a lane that was silent, or between two that answered. */
   private boolean mayHideParked(GroupInfo group) {
-    if (group.deadLetters().isEmpty()) {
+    if (group.deadLetters().isEmpty() || group.isOvertaken()) {
       return false;
     }
     Set<Long> unfinished = new HashSet<>();

@@ -131,6 +131,14 @@ class ObservationTest {
     assertThat(state.groups().getFirst().parked()).isEmpty();
   }
 
+  @Test
+  void anOvertakenGroupHidesNoParkedSubKey() {
+    var lane = new NodeReport.OfLane(HEIR, TOPIC.id(), false, 0, 0, 0, 0, 0, List.of(), List.of());
+    observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 0));
+    observe(TOPIC, List.of(LEDGER.withHold(1_000, true)), List.of(HEIR), lane);
+    assertThat(state.listed()).containsExactly(HEIR);
+  }
+
   private void parkPosition5() {
     observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 10));
     TopicState.Group was = state.groups().getFirst();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.client.Producer;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneState;
 import dev.braid.protocol.model.Message;
@@ -186,6 +187,45 @@ class TrackerIT {
 
     tracker.follow(false);
     assertThat(pairing.standby().refreshed().group("ledger")).isPresent();
+  }
+
+  @Test
+  void noNewGroupPassesForAMirrors() {
+    GroupSettings relaxed = GroupSettings.DEFAULT.withStrict(false);
+    assertThatThrownBy(() -> east.admin().ensureGroup("pay", "mirror-20270108", relaxed))
+        .hasMessageContaining("another name");
+  }
+
+  @Test
+  @KnownBug(value = "switch-leaves-a-group-named-like-a-mirror", failure = "it was empty")
+  void anOlderGroupThatIsNamedLikeAMirrorsIsFollowed() {
+    east.admin().ensureCopiers("pay", "mirror-20270108"); // The request of an older worker.
+    new Tracker(pairing).follow(false);
+    assertThat(pairing.standby().refreshed().group("mirror-20270108")).isPresent();
+  }
+
+  @Test
+  @KnownBug(value = "switch-refuses-a-stopped-group", failure = "Expecting an empty Optional")
+  void aSwitchDoesNotWaitForAGroupWhoseMessagesTheStandbyHas() {
+    send();
+    Runnable late = prepare(0);
+    east.admin().deleteGroup("pay", pairing.copiers().name()); // In place of its progress.
+    east.admin().alterTopic("pay", KEPT.withRetention(Duration.ofMillis(1)));
+    while (east.admin().locateTimes(lane, 0, 0).start() == 0) {
+      LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+    }
+    east.admin().ensureGroup("pay", "ledger", GroupSettings.DEFAULT);
+    send();
+    late.run();
+    Tracker tracker = new Tracker(pairing);
+    while (standbyLane().start() == 0) {
+      tracker.follow(false);
+      LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+    }
+    prepare(1).run();
+
+    assertThat(Expired.owedAt(pairing.source().refreshed(), pairing.standby(), pairing.copiers()))
+        .isEmpty();
   }
 
   private Runnable prepare(long offset) {
