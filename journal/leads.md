@@ -13,6 +13,7 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | rollbacks | In format 4, a replica with [a later history](bugs/later-history-goes-unnoticed.md#limits) may be refilled if its leader is silent for 1 s |
 | nodes | Once, with `node/directory` unopenable on all five nodes, one ignored the controller's node as newer |
 | switches | Once, a worker was wrongly told that its group was deleted. By reading, both places that say so act on a current directory |
+| the check | `archives_brief`, `mirrors_brief` and `named` have run only on four busy cores, where they broke promises of time and no others. Writes waited up to 7.3 s after a cold start, and once 5.9 s with no fault, while the machine stalled |
 | rollbacks | An incomplete final copy ends with 70, not 2. Once, a read just after "now has all its messages" lacked 17 copies |
 | full disks | A full log saves its uptime twice a minute. Nine logs would use up the default reserve in four months |
 | upgrades | Once in five runs, the format was raised just after a node was killed. A heartbeat is believed for 2 s |
