@@ -137,6 +137,7 @@ class ObservationTest {
     observe(TOPIC, List.of(LEDGER), List.of(LANE), report(LANE, false, 0));
     observe(TOPIC, List.of(LEDGER.withHold(1_000, true)), List.of(HEIR), lane);
     assertThat(state.listed()).containsExactly(HEIR);
+    assertThat(Offsets.of(state.expired()).at(LANE, 0)).isEqualTo(Offsets.FINISHED);
   }
 
   private void parkPosition5() {
