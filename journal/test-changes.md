@@ -1340,3 +1340,19 @@ A model that wrote none of these read them. It did not read the two old entries 
 
 `ControllerWaitsTest` now plants a wait just outside the excuse for restart-without-a-controller: with the controller in reach, long after a restart, after one restart, and after the controller's return. It also shows that an old log passes for none of the new ones that `KnownStops` ignores.
 Three gaps remain. The excuse for a new log among drained nodes has no planted violation. `isNewAndAwaitsTheController` still believes the replica's text. And `WriteProbes` has only 12 keys, which miss one lane of six and three of nine, so it times no write to those lanes.
+
+With each excuse widened on purpose, `ControllerWaitsTest` failed. So did the workers' case of `GrpcSharesIT`, with the gateway's limits taken out.
+
+## Since df795ebf
+
+The same reader wrote none of these, and read them without running them.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The check's `brief.py` | Parks nothing in 10 s of added load | As strict. **The workload changed after a failure,** but the test was wrong: the manual says that a parked sub-key holds its lane at a standby. The rules and faults are the same, and parking begins before the first fault. Parking among a topic's first messages is no longer tried here |
+| `ArchiveModelTest.aManifestIsRefused…` | Progress stands still at the release | As strict. The old steps expired messages that a group was still owed. The seed and assertions are the same |
+| `StandbyTest.aGroupIsOvertakenOnly…` | Uses the new command to overtake | As strict for the new design. It adds a stale ID, a repeat and the kept limit |
+| `LaterHistoryTest` | A marked case became a row, beside three more | Stricter |
+| `UnrepairedRollbackTest.evenInFormat4` | Unmarked | Stricter. The new mark is on a new case |
+
+This reader moved the steps of `GrpcCrowdIT` and `SlowLedgerIT` into shared methods, with the same sizes and limits. Nobody else has read that change yet.
