@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import datetime
-from math import ceil
+from math import ceil, inf
 from traceback import format_exception_only
 from typing import Literal
 
@@ -69,6 +69,7 @@ class Member:
         self._changed = threading.Condition()
         self._running: dict[Call, float] = {}
         """When each began, oldest first. Those of earlier streams have timed out."""
+        self._call_ended_at = -inf
         self._stream: _Stream | None = None
         self._stopping = self._aborted = False
 
@@ -152,13 +153,17 @@ class _Stream:
             self._heard_at = max(self._heard_at, min(now, self._heard_at + gap) - _DOUBT_SECONDS)
         if gap > _SILENCE_SECONDS:
             log.warning("a worker's batches may come again: its interpreter was blocked for %.1f s", gap)
-        if now - self._heard_at > _SILENCE_SECONDS:
+        if now - self._heard_at > _SILENCE_SECONDS and not self._may_be_starved():
             raise SilenceError("UNAVAILABLE", "the gateway is silent")
         self._vouch_if_needed()
         has_more_places = any(it not in self._member._running for it in self._hung)
         if self._member._stopping or has_more_places:
             self.leave()
         self.outbox.put(wire.ConsumeRequest())
+
+    def _may_be_starved(self) -> bool:
+        """By a handler that keeps the interpreter's lock. No new stream could open before its call ends anyway."""
+        return bool(self._ages()) or time.monotonic() - self._member._call_ended_at < _SILENCE_SECONDS / 2
 
     def leave(self) -> None:
         self.outbox.put(wire.ConsumeRequest(leave=wire.ConsumeRequest.Leave()))
@@ -264,6 +269,7 @@ class Call:
         member = self._stream._member
         with member._changed:
             del member._running[self]
+            member._call_ended_at = time.monotonic()
             member._changed.notify()
 
 

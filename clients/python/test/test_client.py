@@ -151,6 +151,18 @@ class ClientTest(unittest.TestCase):
 
             self.assertEqual([it.id for it in read(self.topic, 2, before=block)], ids)
 
+    def test_a_handler_may_take_the_interpreters_lock_again_and_again(self):
+        with Producer(CLUSTER, self.topic) as producer:
+            ids = [producer.send(PAYMENT).result().id]
+
+            def block(batch):
+                if len(ids) == 1:
+                    for _ in range(25):
+                        ctypes.PyDLL(None).usleep(400_000)
+                    ids.append(producer.send(PAYMENT).result().id)
+
+            self.assertEqual([it.id for it in read(self.topic, 2, before=block)], ids)
+
     def test_a_forked_child_saves_its_message_or_is_told_why_it_cannot(self):
         def send_or_be_refused():
             try:
