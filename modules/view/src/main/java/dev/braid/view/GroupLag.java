@@ -9,7 +9,6 @@ import dev.braid.protocol.model.NodeReport.OfSlice;
 import dev.braid.protocol.model.NodeReport.OfWorker;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -84,7 +83,6 @@ public record GroupLag(
     List<InLane> lanes = new ArrayList<>();
     List<OfSlice> slices = new ArrayList<>();
     List<StuckMessage> stuck = new ArrayList<>();
-    var parked = new LinkedHashMap<Long, ParkedRow>(); // A sub-key's rows are replayed in order.
     Set<Long> withKnownChildren =
         now.view.seals().stream().flatMap(it -> it.parents().stream()).collect(Collectors.toSet());
     int unanswered = 0;
@@ -107,8 +105,6 @@ public record GroupLag(
         }
         if (cursor.group() == group.id()) {
           cursor.stuck().forEach(it -> stuck.add(StuckMessage.of(lane.get(), it)));
-          // For a moment both a parent and its child list a sub-key. The child comes later.
-          cursor.parked().forEach(it -> parked.putLast(it.id(), ParkedRow.of(id, it)));
         }
       }
     }
@@ -126,7 +122,7 @@ public record GroupLag(
             unanswered,
             group.passesStuck());
     String policy = group.deadLetters().map(it -> describe(now, it)).orElse(null);
-    return new GroupLag(total, lanes, workers, stuck, List.copyOf(parked.values()), policy);
+    return new GroupLag(total, lanes, workers, stuck, ParkedRows.of(now, topic, group), policy);
   }
 
   private static boolean hasCursor(OfLane lane, GroupInfo group) {
