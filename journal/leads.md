@@ -29,7 +29,7 @@ These leads about delivery are closed.
 | Children overtake a passed parent just after an outage | By reading, they overtake only slices that were stuck, in a lane with over 32 stuck messages. G9.6 says that those come later |
 | A passed sub-key is not listed while its child's log is down | By reading, `group describe` and `group release` then say that reports are missing |
 | A message that keeps timing out delays other retries | By reading, only while new messages fill every call, and no order changes |
-| SIGTERM to all of `consume --exec` lists a sound message as stuck | Not run. Its call did fail, and it is [listed until it is next handled](bugs/crashing-message-is-never-stuck.md#cost) |
+| SIGTERM to all of `consume --exec` lists a sound message as stuck | Shown, and [fixed](bugs/group-signal-blames-a-message.md) |
 | `Balancer.onUncut` passes 256 slices | By reading, by at most one for each child. That number only stops further cuts |
 
 These scripted tests pass on the default seed, and fail on a5a6928b with another `-Dbraid.seed`. So they may fail when any trace moves.

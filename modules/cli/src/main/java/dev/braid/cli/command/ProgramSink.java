@@ -24,6 +24,9 @@ final class ProgramSink implements Sink {
   /** For a program that has closed a stream to end, so that its status can be told. */
   private static final Duration EXIT_WAIT = Duration.ofSeconds(2);
 
+  /** Those of SIGHUP, SIGINT and SIGTERM, which often go to a whole process group. */
+  private static final List<Integer> STOP_STATUSES = List.of(129, 130, 143);
+
   private final AnswerWindow window = new AnswerWindow();
   private final AtomicReference<String> failure = new AtomicReference<>();
   private final Duration timeout;
@@ -135,13 +138,18 @@ final class ProgramSink implements Sink {
   private void fail(String what) {
     String text = "the program " + what + ". Unanswered messages will be delivered again";
     if (failure.compareAndSet(null, text)) {
+      // The oldest alone, which is most likely the one in hand.
+      boolean isAtFault = !aborted && !wasToldToStop();
       kill();
-      boolean isAtFault = !aborted; // The oldest alone, which is most likely the one in hand.
       for (CompletableFuture<Void> answer : window.close()) {
         answer.completeExceptionally(new HandlerEndedException("the program " + what, isAtFault));
         isAtFault = false;
       }
     }
+  }
+
+  private boolean wasToldToStop() {
+    return !program.isAlive() && STOP_STATUSES.contains(program.exitValue());
   }
 
   private void kill() {

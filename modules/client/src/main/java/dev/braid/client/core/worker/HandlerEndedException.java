@@ -8,7 +8,7 @@ public final class HandlerEndedException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
   /** If so the call counts as one that has timed out, and otherwise as one that was never made. */
-  final boolean isCallAtFault;
+  public final boolean isCallAtFault;
 
   public HandlerEndedException(String why, boolean isCallAtFault) {
     super(why);
