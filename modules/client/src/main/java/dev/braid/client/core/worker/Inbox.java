@@ -56,6 +56,7 @@ public final class Inbox {
    */
   private final Map<Long, Returned> returned = new LinkedHashMap<>();
 
+  private long leaseNanos = Limits.LEASE_NANOS;
   private int creditBytes;
   private boolean closed;
   private boolean copies;
@@ -93,6 +94,11 @@ public final class Inbox {
   public synchronized PageInbox takeWholePages() {
     copies = true;
     return new PageInbox(this, slices.values(), scheduler, it -> returnOrReport(it, clock.nanos()));
+  }
+
+  /** No call begins in this last part of a lease. Before the worker starts. */
+  public synchronized void shortenLeasesBy(long nanos) {
+    leaseNanos -= nanos;
   }
 
   /** Whether {@link #begin} is worth calling. */
@@ -265,7 +271,7 @@ public final class Inbox {
 
   synchronized void lease(int node, Reply.Lease lease) {
     discountSuspension(clock.nanos());
-    long until = lease.stampNanos() > resumedAt ? lease.stampNanos() + Limits.LEASE_NANOS : 0;
+    long until = lease.stampNanos() > resumedAt ? lease.stampNanos() + leaseNanos : 0;
     for (int i = 0; i < lease.grants().size(); i++) {
       long grant = lease.grants().get(i);
       HeldSlice slice = slices.get(grant);

@@ -66,6 +66,17 @@ class InboxTest {
     assertThat(reports).hasAtLeastOneElementOfType(Request.Return.class);
   }
 
+  @Test
+  void noCallBeginsInThePartOfALeaseThatIsKeptForVouching() {
+    inbox.shortenLeasesBy(SECOND / 2);
+    deliverOneMessage();
+    host.now += 3 * SECOND / 2;
+    assertThat(inbox.begin()).isNull();
+
+    pass(0);
+    assertThat(inbox.begin()).isNotNull();
+  }
+
   /** Otherwise a close could take three timeouts. */
   @Test
   void noCallStartsOnceADrainHasTakenATimeout() {
