@@ -29,4 +29,4 @@ After a long call, a worker leaves a dead gateway up to 1 s later.
 
 ## Test
 
-`test_a_handler_may_take_the_interpreters_lock_again_and_again`, in `clients/test`, and [its script](../../testing/repro/gateways/short-native-calls-lose-the-stream).
+`test_a_starved_reader_keeps_its_stream_during_a_call`, in `clients/test`, and [its script](../../testing/repro/gateways/short-native-calls-lose-the-stream).

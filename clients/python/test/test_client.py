@@ -151,16 +151,23 @@ class ClientTest(unittest.TestCase):
 
             self.assertEqual([it.id for it in read(self.topic, 2, before=block)], ids)
 
-    def test_a_handler_may_take_the_interpreters_lock_again_and_again(self):
+    def test_a_starved_reader_keeps_its_stream_during_a_call(self):
+        lock, on_response = threading.Lock(), braid._member._Stream.on_response
+
+        def starved(stream, data):
+            with lock:  # It stands for the interpreter's, whose turns are a matter of chance.
+                on_response(stream, data)
+
+        def block(batch):
+            if len(ids) == 1:
+                with lock:
+                    time.sleep(4)
+                ids.append(producer.send(PAYMENT).result().id)
+
+        braid._member._Stream.on_response = starved
+        self.addCleanup(setattr, braid._member._Stream, "on_response", on_response)
         with Producer(CLUSTER, self.topic) as producer:
             ids = [producer.send(PAYMENT).result().id]
-
-            def block(batch):
-                if len(ids) == 1:
-                    for _ in range(25):
-                        ctypes.PyDLL(None).usleep(400_000)
-                    ids.append(producer.send(PAYMENT).result().id)
-
             self.assertEqual([it.id for it in read(self.topic, 2, before=block)], ids)
 
     def test_a_forked_child_saves_its_message_or_is_told_why_it_cannot(self):

@@ -1,17 +1,17 @@
 package dev.braid.view;
 
+import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.HistoryStamps;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.SubKey;
+import dev.braid.protocol.model.TopicInfo;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.braid.protocol.model.TopicInfo;
-import dev.braid.protocol.model.GroupInfo;
-import dev.braid.protocol.model.LaneInfo;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A group's parked sub-keys, with each one's rows in the order in which to release them. A parent's
@@ -24,9 +24,12 @@ final class ParkedRows {
 
   static List<ParkedRow> of(Snapshot now, TopicInfo topic, GroupInfo group) {
     Stream<Long> parentsFirst =
-        now.lanesOf(topic).stream().sorted(Comparator.comparingInt(LaneInfo::epoch)).map(LaneInfo::id);
+        now.lanesOf(topic).stream()
+            .sorted(Comparator.comparingInt(LaneInfo::epoch))
+            .map(LaneInfo::id);
     ParkedRows rows = new ParkedRows();
-    for (long lane : Stream.concat(parentsFirst, now.laneIdsOf(topic).stream()).distinct().toList()) {
+    for (long lane :
+        Stream.concat(parentsFirst, now.laneIdsOf(topic).stream()).distinct().toList()) {
       now.activity(lane).stream()
           .flatMap(it -> it.cursors().stream())
           .filter(it -> it.group() == group.id())
