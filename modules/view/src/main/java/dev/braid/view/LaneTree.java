@@ -76,8 +76,14 @@ public record LaneTree(List<LaneRow> lanes, List<SealRow> seals) {
   private List<Line> lines(Map<Long, SealRow> endOf) {
     Map<Long, LaneRow> byId = lanes.stream().collect(Collectors.toMap(LaneRow::lane, row -> row));
     Deque<Line> waiting = new ArrayDeque<>();
+    // After a rollback, a lane's parent may be listed with another history's seal.
     lanes.stream()
-        .filter(lane -> lane.parents().stream().noneMatch(byId::containsKey))
+        .filter(
+            lane ->
+                lane.parents().stream()
+                    .filter(byId::containsKey)
+                    .map(endOf::get)
+                    .noneMatch(seal -> seal != null && seal.children.contains(lane.lane())))
         .sorted(Comparator.comparing(LaneRow::start))
         .forEach(root -> waiting.add(new Line(root, "", "")));
 

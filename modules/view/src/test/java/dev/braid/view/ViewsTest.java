@@ -49,6 +49,14 @@ class ViewsTest {
   }
 
   @Test
+  void theTreeShowsLanesWhoseSealARollbackHasLost() {
+    LaneTree whole =
+        LaneTree.of(new Snapshot(view(1), List.of(report(1, Role.LEADER, 1, 1))), TOPIC);
+    var merges = whole.seals().stream().filter(it -> it.parents().size() > 1).toList();
+    assertThat(new LaneTree(whole.lanes(), merges).text().lines().skip(1)).hasSize(4);
+  }
+
+  @Test
   void lagComesFromTheNewestLeaderAndNamesTheParentThatIsAwaited() {
     Snapshot now =
         new Snapshot(

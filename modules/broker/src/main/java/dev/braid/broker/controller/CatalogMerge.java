@@ -3,7 +3,6 @@ package dev.braid.broker.controller;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fork;
 import dev.braid.protocol.model.GroupInfo;
-import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
@@ -154,7 +153,7 @@ final class CatalogMerge {
       if (others.containsKey(group.id())) {
         groups.add(merge(group, others.get(group.id())));
       } else if (isNewToThem(group.id())) {
-        groups.add(neverLate(group));
+        groups.add(group.neverLate());
       } else {
         depart(group.topic(), group.name());
       }
@@ -165,7 +164,7 @@ final class CatalogMerge {
             it ->
                 groups.stream()
                     .noneMatch(our -> our.topic() == it.topic() && our.name().equals(it.name())))
-        .map(CatalogMerge::neverLate)
+        .map(GroupInfo::neverLate)
         .forEach(groups::add);
     groups.removeIf(group -> !topics.containsKey(group.topic()));
     for (GroupInfo group : groups) {
@@ -173,24 +172,6 @@ final class CatalogMerge {
         throw new ConflictException("the dead letters of group " + group.name() + " are deleted");
       }
     }
-  }
-
-  /** A log that adopts the group only now would take "the end" for a later place than was meant. */
-  private static GroupInfo neverLate(GroupInfo it) {
-    GroupSettings settings =
-        it.settings().startMillis() == GroupSettings.END
-            ? new GroupSettings(GroupSettings.BEGINNING, it.settings().strict())
-            : it.settings();
-    return new GroupInfo(
-        it.id(),
-        it.topic(),
-        it.name(),
-        settings,
-        it.deadLetters(),
-        it.hold(),
-        it.firstId(),
-        it.owner(),
-        it.passesStuck());
   }
 
   /** Neither a dead-letter topic nor an overtaking is ever taken back. */

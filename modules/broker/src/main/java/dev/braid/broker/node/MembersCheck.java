@@ -33,6 +33,9 @@ final class MembersCheck {
   /** Those heard to inquire while this process is not cleared. They may have no new epoch yet. */
   private final Set<ReplicaId> restarting = new TreeSet<>();
 
+  /** As they were when the controller last answered this node. */
+  private List<Epochs.Latest> atLastNews = List.of();
+
   private boolean passed;
   private boolean vouched;
   private boolean asking;
@@ -49,6 +52,14 @@ final class MembersCheck {
   /** If so, another replica had better lead. */
   boolean isOverdue() {
     return !passed && unanswered;
+  }
+
+  /** If so, the log may have lost a group or a longer retention, and this node not know of it. */
+  boolean mayHaveAnOldCatalog() {
+    List<ReplicaId> voters = replica.voters();
+    long restarted =
+        voters.stream().filter(it -> Epochs.find(it, atLastNews) != epochs.of(it)).count();
+    return 2 * restarted > voters.size() && !node.settings().log().trustDisk();
   }
 
   void vouch() {
@@ -78,6 +89,7 @@ final class MembersCheck {
   /** Says whether the replica may serve. Call it at each tick. */
   boolean review(LinearizableReads reads, boolean controllerAnswers) {
     List<ReplicaId> voters = replica.voters();
+    atLastNews = controllerAnswers ? epochs.all() : atLastNews;
     if (!restarting.isEmpty() && isTrusted()) {
       restarting.clear();
     }

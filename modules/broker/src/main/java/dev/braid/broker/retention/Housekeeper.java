@@ -81,7 +81,10 @@ public final class Housekeeper {
       List<TopicInfo> topics = directory.view().topics();
       // To a log, a group that has been overtaken is as good as deleted.
       List<GroupInfo> groups =
-          directory.view().groups().stream().filter(group -> !group.isOvertaken()).toList();
+          directory.view().groups().stream()
+              .filter(group -> !group.isOvertaken())
+              .map(group -> wasAdoptedBefore(group, directory) ? group.neverLate() : group)
+              .toList();
       context
           .proposals()
           .hurry(
@@ -91,11 +94,20 @@ public final class Housekeeper {
     repair.onMetadataChanged();
   }
 
-  public void tick() {
+  /** A group is confirmed once its topic's logs have it, so one that lacks it has gone back. */
+  private boolean wasAdoptedBefore(GroupInfo group, ClusterMetadata.Image directory) {
+    return group.id() > context.lanes().catalog().lastId()
+        && directory.unconfirmed().stream().noneMatch(it -> it.group() == group.id())
+        && context.lanes().all().stream().anyMatch(it -> it.info().topic() == group.topic());
+  }
+
+  public void tick(boolean mayHaveAnOldCatalog) {
     context.clock().tick();
     repair.tick();
     forgetSilentProducers();
-    retention.tick();
+    if (!mayHaveAnOldCatalog) {
+      retention.tick();
+    }
     lagging.review();
   }
 

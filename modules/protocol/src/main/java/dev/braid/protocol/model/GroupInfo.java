@@ -57,6 +57,14 @@ public record GroupInfo(
         passesStuck);
   }
 
+  /** A log that adopts the group only now would take "the end" for a later place than was meant. */
+  public GroupInfo neverLate() {
+    var early = new GroupSettings(GroupSettings.BEGINNING, settings.strict());
+    return settings.startMillis() == GroupSettings.END
+        ? new GroupInfo(id, topic, name, early, deadLetters, hold, firstId, owner, passesStuck)
+        : this;
+  }
+
   /** The part of each parent that the group must finish before it reads this child. */
   public Range awaitedBy(LaneInfo child) {
     return settings.strict() ? Range.ALL : child.range();

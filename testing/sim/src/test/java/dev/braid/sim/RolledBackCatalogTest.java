@@ -1,0 +1,87 @@
+package dev.braid.sim;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.Tuning;
+import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimGroup;
+import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A log goes back to before a change of the catalog, and serves while the controller is frozen. */
+class RolledBackCatalogTest {
+  private static final TopicSettings LONG = TopicSettings.DEFAULT.withSplitting(false);
+
+  private final SimCluster cluster = SimCluster.launch(World.scripted(), 5, 1, Tuning.DEFAULT);
+  private final World world = cluster.world();
+  private SimGroup group;
+
+  @Test
+  void itDropsNothingByTheOldRetention() {
+    Sent sent =
+        saveAfterLosing(
+            LONG.withRetention(Duration.ofSeconds(3)),
+            () ->
+                cluster.admin().call(new Operation.AlterTopic("orders", LONG), Result.Done.class));
+
+    assertThat(cluster.readAll()).contains(sent);
+  }
+
+  @Test
+  void aGroupThatBeganAtTheEndSkipsNothingLater() {
+    Sent sent =
+        saveAfterLosing(
+            LONG,
+            () ->
+                group =
+                    cluster.group("orders", "ledger", new GroupSettings(GroupSettings.END, true)));
+
+    cluster.worker(group);
+    world.runFor(10 * SECOND);
+    assertThat(group.handled()).contains(sent);
+  }
+
+  private Sent saveAfterLosing(TopicSettings first, Runnable change) {
+    cluster.awaitWhole();
+    cluster.admin().createTopic("orders", 1, first);
+    world.runFor(10 * SECOND);
+    List<LogInfo> logs = cluster.admin().view().logs();
+    List<SimNode> controlling = nodesOf(logs.getFirst());
+    List<SimNode> three =
+        logs.stream()
+            .map(this::nodesOf)
+            .filter(it -> it.stream().filter(controlling::contains).count() == 1)
+            .findFirst()
+            .orElseThrow();
+    Rollback.moveTo(cluster.admin(), "orders", three.stream().map(SimNode::id).toList());
+    world.runFor(3 * SECOND);
+    SimProducer producer = cluster.producer("orders");
+    var copies = three.stream().map(it -> it.machine().disk().backUp()).toList();
+    change.run();
+    controlling.stream().filter(it -> !three.contains(it)).forEach(it -> it.machine().pause());
+    three.forEach(it -> it.machine().kill());
+    three.forEach(it -> it.machine().disk().restore(copies.get(three.indexOf(it))));
+    three.forEach(SimNode::start);
+    Sent sent = producer.send("merchant", "");
+    cluster.await("it is saved", sent::isSaved);
+    world.runFor(12 * SECOND);
+    controlling.stream().filter(it -> !three.contains(it)).forEach(it -> it.machine().resume());
+    world.runFor(10 * SECOND);
+    return sent;
+  }
+
+  private List<SimNode> nodesOf(LogInfo log) {
+    return log.voters().stream().map(it -> cluster.nodes().get(it.node() - 1)).toList();
+  }
+}
