@@ -69,6 +69,21 @@ musl() {
   wait "${pid[11]}" || broken "sends failed"
 }
 
+# A node may start no more threads, as at a container's limit. Root has no such limit, so it runs
+# as a user of its own, who may use root's files.
+no_threads() {
+  local user=(setpriv --reuid $((100000 + $$)) --securebits +no_setuid_fixup --inh-caps +dac_override --ambient-caps +dac_override)
+  "${user[@]}" "$braid" server --format 1 --data 1 >1.log 2>&1 &
+  pid[1]=$!
+  { within 90 grep -q 'is ready' 1.log && within 90 grep -q 'console and metrics' 1.log; } || give_up "no node"
+  seeds=127.0.0.1:7400
+  ask topic create payments --timeout 90s || give_up "no topic"
+  "${user[@]}" prlimit --pid "${pid[1]}" --nproc=1: || give_up "no limit"
+  for path in metrics metrics health; do
+    curl -fsS --noproxy '*' -m 30 -o answer "http://127.0.0.1:8400/$path" || broken "/$path is not answered"
+  done
+}
+
 # Nodes may have 1,024 open files, and a crowd wants more. See Crowd.java.
 crowd() {
   for n in 1 2 3; do

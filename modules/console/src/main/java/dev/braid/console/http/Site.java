@@ -5,6 +5,6 @@ public interface Site {
   /** Whether the caller has shown a right to be here. It must not wait. */
   boolean welcomes(Request request);
 
-  /** Called on a thread of the request's own, so it may wait. */
+  /** Called on one of a few threads that do nothing else, so it may wait briefly. */
   Response answer(Request request);
 }

@@ -69,7 +69,12 @@ final class Visit extends SimpleChannelInboundHandler<Object> {
     }
     boolean stays = isGuest && request.isGet() && HttpUtil.isKeepAlive(head);
     ChannelPromise sent = afterResponse(socket, stays);
-    work.execute(() -> site.answer(request).send(socket, stays, sent));
+    work.execute(
+        () -> {
+          if (socket.isOpen()) {
+            site.answer(request).send(socket, stays, sent);
+          }
+        });
   }
 
   private ChannelPromise afterResponse(Channel socket, boolean stays) {

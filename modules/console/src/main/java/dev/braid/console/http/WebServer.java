@@ -18,12 +18,23 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** The HTTP server. It has threads of its own, so no request can hold up a message. */
+/**
+ * The HTTP server. It has threads of its own, so no request can hold up a message. They all start
+ * with it, since the machine may have none to give when a request comes.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which is watched.
 public final class WebServer implements AutoCloseable {
   private static final int BACKLOG = 4_096;
+
+  /** More than the console gives to slow requests, so that probes always find some. */
+  private static final int ANSWERING_THREADS = 24;
+
+  /** More than there are connections, each of which has one request at a time. */
+  private static final int WAITING_REQUESTS = 1_024;
 
   /** Only accepts, so that the kernel's queue drains however slow the handshakes are. */
   private final EventLoopGroup acceptThread = newThread("braid-http-accept");
@@ -31,7 +42,19 @@ public final class WebServer implements AutoCloseable {
   private final EventLoopGroup sockets = newThread("braid-http");
   private final Seating seating = new Seating(sockets);
 
-  private WebServer() {}
+  private final ThreadPoolExecutor answers =
+      new ThreadPoolExecutor(
+          ANSWERING_THREADS,
+          ANSWERING_THREADS,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(WAITING_REQUESTS),
+          Thread.ofPlatform().name("braid-http-answer-", 0).daemon().factory());
+
+  private WebServer() {
+    answers.prestartAllCoreThreads();
+    sockets.execute(() -> {}); // Its first task starts its thread.
+  }
 
   public static WebServer start(Address address, Optional<Tls> tls, Site site) throws IOException {
     InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
@@ -61,6 +84,7 @@ public final class WebServer implements AutoCloseable {
   public void close() {
     acceptThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     sockets.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    answers.shutdown();
   }
 
   /** Finds each new socket a slot, before it has cost any more than its file. */
@@ -91,7 +115,7 @@ public final class WebServer implements AutoCloseable {
     @Override
     protected void initChannel(Channel socket) {
       tls.ifPresent(it -> socket.pipeline().addLast(it.newHandler(socket.alloc())));
-      new Visit(site, seating, Thread::startVirtualThread, onLoopback).attachTo(socket);
+      new Visit(site, seating, answers, onLoopback).attachTo(socket);
     }
   }
 }
