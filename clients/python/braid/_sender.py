@@ -79,6 +79,8 @@ class Sender:
         self._lock = threading.RLock()
         self._answered = threading.Condition(self._lock)
         self._unanswered: OrderedDict[int, _Send] = OrderedDict()
+        self._completing: set[int] = set()
+        """The sends that have their outcomes, and whose callbacks may be running."""
         self._held_bytes = 0
         self._last_number = -1
         self._conflict = -1
@@ -143,7 +145,7 @@ class Sender:
             raise RuntimeError("a callback of a send cannot wait for a producer")
         with self._lock:
             last = self._last_number
-            self._answered.wait_for(lambda: next(iter(self._unanswered), last + 1) > last)
+            self._answered.wait_for(lambda: min([next(iter(self._unanswered), last + 1), *self._completing]) > last)
             if self._has_failures and self._refusal:
                 raise self._refusal
 
@@ -155,7 +157,7 @@ class Sender:
         """In one step, so that no send is accepted and then dropped. Raises a SendError if any has ever failed."""
         self._require_own_process()
         with self._lock:
-            if self._unanswered:
+            if self._unanswered or self._completing:
                 return False
             self.abort()
             self.flush()
@@ -195,8 +197,15 @@ class Sender:
             raise BraidError("DEADLINE_EXCEEDED", f"no receipt in {self._options.deadline} s, after {why}")
 
     def _settle(self, receipts: Sequence[wire.Receipt]) -> None:
-        sends = ((self._unanswered.get(it.number), it) for it in receipts)
-        self._complete([(send, Receipt(it.id, Status(it.status))) for send, it in sends if send])
+        outcomes = {it.number: Receipt(it.id, Status(it.status)) for it in receipts}
+        with self._lock:
+            answered = [(self._claim(number), it) for number, it in outcomes.items() if number in self._unanswered]
+        self._complete(answered)
+
+    def _claim(self, number: int) -> _Send:
+        """Only this thread may now complete it, and it is not sent again."""
+        self._completing.add(number)
+        return self._unanswered.pop(number)
 
     def _end(self, cause: BraidError) -> None:
         conflict = NumberConflictError(cause.code, cause.details, False)
@@ -204,12 +213,12 @@ class Sender:
             if self._ended:
                 return
             self._ended = True
-            self._has_failures |= bool(self._unanswered)
+            self._has_failures |= bool(self._unanswered or self._completing)
             self._refusal = conflict if self._conflict >= 0 else self._refusal or SendError(cause.code, cause.details)
             self._stream.close()
             failed = [
                 (it, conflict if it.number == self._conflict else SendError(cause.code, cause.details, it.maybe_stored))
-                for it in self._unanswered.values()
+                for it in map(self._claim, list(self._unanswered))
             ]
         self._complete(failed)
 
@@ -220,8 +229,8 @@ class Sender:
         finally:
             with self._lock:
                 for send, _ in outcomes:
-                    if self._unanswered.pop(send.number, None):
-                        self._held_bytes -= len(send.encoded) + _SEND_OVERHEAD_BYTES
+                    self._completing.remove(send.number)
+                    self._held_bytes -= len(send.encoded) + _SEND_OVERHEAD_BYTES
                 self._answered.notify_all()
 
 

@@ -241,6 +241,16 @@ class ClientTest(unittest.TestCase):
         asyncio.run(main())
         self.assertEqual([it.result().status for it in sends], [Status.STORED] * 10)
 
+    def test_close_waits_for_a_callback_that_outlasts_a_gateways_silence(self):
+        def capture(_):
+            time.sleep(4)
+            sends.append(producer.send(PAYMENT))
+
+        sends = []
+        with Producer(CLUSTER, self.topic) as producer:
+            producer.send(PAYMENT).add_done_callback(capture)
+        self.assertEqual([it.result(0).status for it in sends], [Status.STORED])
+
     def test_close_waits_for_callbacks_that_a_busy_loop_has_yet_to_run(self):
         def chain(producer):
             sends.append(producer.send(PAYMENT))
