@@ -1,6 +1,6 @@
 # short-blocks-lose-the-stream
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -18,12 +18,25 @@ A TypeScript handler that yields to the event loop once a second loses its strea
 A heartbeat takes several turns of the loop: its timer, the `setImmediate`, HTTP/2's write, the read, and grpc-js's delivery. With one block in each turn, that is over 2 s.
 `Membership.onTick` counts the time for which its own loop was blocked as the gateway's silence, and abandons the stream. A voucher needs still more turns to connect, so the slice goes to the other worker.
 In a probe on crowded cores, blocks of 0.5 and 0.8 s repeated the batch too.
-In one run, a synchronous handler of 1.5 s with `concurrency: 2` committed nothing in 80 s either. By reading, the client makes both calls in one turn of the loop.
 
 ## Fix
 
-None has been tried. [Python's](short-native-calls-lose-the-stream.md) may help, but the gateway must also hear a heartbeat every 2 s.
+Workers' streams now run on a thread of their own (`stream-thread.ts`), which only passes bytes. If the main thread writes nothing, that thread sends heartbeats for up to 8 s. They carry a clock of 0, so they let no batch begin late.
+Where the thread cannot start, the client warns, and runs its streams as before.
+
+| Tried, with blocks of 1.5 s | The longest gap in what the gateway received |
+| --- | --- |
+| Only [keep the stream during a call](short-native-calls-lose-the-stream.md) | 4.6 s, so the gateway ended the stream |
+| That, and HTTP/2 pings | 3.2 s, with the same end. One turn of the loop can hold two blocks |
+| That, and the thread | 0.6 s |
+
+Vouchers still run on the main loop. So such a handler may overlap another worker's call if its gateway fails too.
+
+## Cost
+
+One thread in each process that has workers, and a copy of each request and response. Its speed was not measured. A worker whose event loop is stuck for good keeps its messages for 8 s longer. One whose whole process is frozen does not.
 
 ## Test
 
-[Its script](../../testing/repro/gateways/short-blocks-lose-the-stream).
+"a handler may block the event loop briefly, time after time", in `clients/test`.
+[Its script](../../testing/repro/gateways/short-blocks-lose-the-stream) has two workers.

@@ -2,9 +2,10 @@ import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { type ChannelCredentials, Client, credentials, Metadata, type StatusObject, status } from "@grpc/grpc-js";
+import { status } from "@grpc/grpc-js";
 import { loadSync, type MessageTypeDefinition, type ServiceDefinition } from "@grpc/proto-loader";
 import { Address } from "./address.js";
+import { bufferOf, type CallEvent, callApart, callHere, credentialsOf, type Route } from "./calls.js";
 import type { Cluster } from "./cluster.js";
 import type { Batch__Output } from "./generated/braid/v1/Batch.js";
 import { BraidError } from "./types.js";
@@ -80,21 +81,37 @@ export class Gateways {
 
   open<Request extends object, Response>(method: string, listener: Listener<Response>): Stream<Request> {
     const { address, options } = this.#target(this.#turn++);
-    let tls: ChannelCredentials;
-    let metadata: Metadata;
+    const { path, requestSerialize, responseDeserialize } = SERVICE[method];
+    const route: Route = { address, options: { ...OPTIONS, ...options }, path };
     try {
-      tls = this.#tls();
-      metadata = this.#metadata();
+      route.tls = this.#tls();
+      route.authorization = this.#authorization();
+      credentialsOf(route);
     } catch (error) {
       // A renewal replaces the files one by one, so they may be right at the next try.
       const reason = new BraidError("UNAVAILABLE", `cannot use the credentials in ${this.#folder}: ${error}`);
       return { write() {}, end() {}, abandon() {}, ended: sleep(0).then(() => this.#onEnded(address, reason, false)) };
     }
-    const client = new Client(address, tls, { ...OPTIONS, ...options });
-    const { path, requestSerialize, responseDeserialize } = SERVICE[method];
-    const call = client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize, metadata);
     let open = true;
     let hasStatus = false;
+    const onEvent = (event: CallEvent) => {
+      if (!open) return;
+      if ("code" in event) {
+        hasStatus = true;
+        abandon(status[event.code], event.details);
+        return;
+      }
+      let response: Response;
+      try {
+        response = responseDeserialize(bufferOf(event)) as Response;
+      } catch (error) {
+        abandon("INTERNAL", `a response is malformed: ${error}`);
+        return;
+      }
+      listener.onResponse(response);
+    };
+    const onNoThread = (error: unknown) => this.logger.warn("braid: workers' heartbeats have no thread:", error);
+    const call = method === "Consume" ? callApart(route, onEvent, onNoThread) : callHere(route, onEvent);
     // After the sockets are read, so that a blocked event loop is not taken for a silent gateway.
     const ticks = setInterval(() => setImmediate(() => open && listener.onTick()), TICK_MS);
     let abandon = (_code: string, _details: string) => {};
@@ -104,17 +121,10 @@ export class Gateways {
         clearInterval(ticks);
         resolve(new BraidError(code, details));
         call.cancel();
-        client.close();
       };
     });
-    call.on("data", (response: Response) => open && listener.onResponse(response));
-    call.on("error", () => {}); // The status follows.
-    call.on("status", (it: StatusObject) => {
-      hasStatus = open;
-      setImmediate(abandon, status[it.code], it.details); // Behind the data.
-    });
     return {
-      write: (request, onWritten) => open && call.write(request, () => open && onWritten?.()),
+      write: (request, onWritten) => open && call.write(requestSerialize(request), () => open && onWritten?.()),
       end: () => call.end(),
       abandon,
       ended: ended.then((reason) => this.#onEnded(address, reason, !hasStatus)),
@@ -167,19 +177,17 @@ export class Gateways {
   }
 
   #tls() {
-    if (this.#folder === undefined) return credentials.createInsecure();
+    if (this.#folder === undefined) return undefined;
     const authority = readFileSync(join(this.#folder, "ca.crt"));
     const [key, certificate] = [this.#read("tls.key"), this.#read("tls.crt")];
     if ([key, certificate ?? this.#read("token")].some((it) => it?.length === 0)) throw new Error("a file is empty");
-    return credentials.createSsl(authority, key, certificate);
+    return [authority, key, certificate];
   }
 
   /** A token is read as editors and shells save it: perhaps with a byte order mark, or in UTF-16. */
-  #metadata(): Metadata {
-    const metadata = new Metadata();
+  #authorization(): string | undefined {
     const token = this.#read("token");
-    if (token) metadata.set("authorization", `Bearer ${token.toString(token[0] === 0xff ? "utf16le" : "utf8").trim()}`);
-    return metadata;
+    return token ? `Bearer ${token.toString(token[0] === 0xff ? "utf16le" : "utf8").trim()}` : undefined;
   }
 
   #read(name: string): Buffer | null {

@@ -132,6 +132,7 @@ class Membership implements Listener<Response> {
   readonly #parts: Buffer[] = [];
   #heardAt = performance.now();
   #wroteAt = performance.now();
+  #callEndedAt = 0;
   #vouchRequest?: VouchRequest;
   #unleased = false;
 
@@ -190,7 +191,9 @@ class Membership implements Listener<Response> {
   }
 
   onTick(): void {
-    if (performance.now() - this.#heardAt > SILENCE_MS) this.#stream.abandon("UNAVAILABLE", "the gateway is silent");
+    // A call may starve the event loop that would hear. Nor could another stream begin before it ends.
+    const silence = this.#ages().length ? 0 : performance.now() - Math.max(this.#heardAt, this.#callEndedAt);
+    if (silence > SILENCE_MS) this.#stream.abandon("UNAVAILABLE", "the gateway is silent");
     else this.write({});
     const hasMorePlaces = this.#hung.some((it) => !this.lasting.calls.has(it));
     if (hasMorePlaces) this.write({ leave: {} });
@@ -229,6 +232,7 @@ class Membership implements Listener<Response> {
     const began = performance.now();
     const call = this.#call(deliveries).then((outcome) => {
       this.write({ result: { batchId: batch.id, ...outcome } });
+      this.#callEndedAt = performance.now();
       this.lasting.calls.delete(call);
     });
     this.lasting.calls.set(call, began);

@@ -182,6 +182,29 @@ test("a client keeps to its topic and group when it reconnects", async () => {
   await assert.rejects(producer.send(PAYMENT), { code: "NOT_FOUND" });
 });
 
+test("a handler may block the event loop briefly, time after time", async () => {
+  const topic = newTopic("blocks");
+  const { id } = await send();
+  const program = `
+    import { Cluster, Worker } from "braid-client";
+    const worker = new Worker(new Cluster(process.env.GATEWAY), "${topic}", "reader", async () => {
+      for (let turn = 0; turn < 10; turn++) {
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1200);
+        await new Promise(setImmediate);
+      }
+      worker.stop();
+    });
+    await worker.run();`;
+  execFileSync(process.execPath, ["--input-type=module", "--eval", program]);
+  await send();
+  assert.notEqual((await read(topic, 1))[0].id, id);
+
+  async function send() {
+    await using producer = new Producer(CLUSTER, topic);
+    return await producer.send(PAYMENT);
+  }
+});
+
 test("a call that outlives its stream keeps its messages", async () => {
   const topic = newTopic("outlived");
   const { cluster, sockets } = await newLink(1e9);
