@@ -23,6 +23,7 @@ The log sees the same in both. To acknowledge a write is required in the first, 
 | --- | --- |
 | The answer is a lease, and the log reopens when it ends | A proposal has no deadline: a later leader of the controller may commit it |
 | A write after the lease brings the topic back | The delete was confirmed, and its groups, its other lanes and its name are gone |
+| A deposed leader that never proposed the delete tells the logs to reopen | Not built. It helps only while that node lives and reaches them, and each log would have to commit which leader it had answered |
 | Refuse the writes at once | They would be no more saved than now |
 
 The old bug lost messages, so its fix stays. Only a topic that an operator is deleting waits, and only once every log has said that it is wholly read.

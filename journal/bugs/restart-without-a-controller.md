@@ -24,6 +24,7 @@ Each node reads and receives the same bytes as after the power cut. So a rule th
 | --- | --- |
 | Believe the directories of the controller's waiting replicas | They wait because they may be old copies |
 | Save what was cleared | A snapshot has that file too |
+| Believe the third replica, if it never restarted | It may have been cut off while the other two moved the log, and they then went back to snapshots |
 | Serve after a timeout | That was the old rule, which lost messages |
 
 ## Test
