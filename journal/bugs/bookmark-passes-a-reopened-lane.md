@@ -1,0 +1,24 @@
+# bookmark-passes-a-reopened-lane
+
+- Status: open
+- Class: Loss
+- Found by: a tester (a model)
+
+## How it showed
+
+If a rollback reopens a lane that had been retired, `read --bookmark` gives none of its new messages, and reports no gap.
+
+Three nodes. A lane is split and retired after the snapshots, and the bookmark next reads when only the children are left. Two disks go back, and the lane saves 500 messages.
+The read gave 0 of them, and ended with 0, `"finished":true,"gaps":false`, in 2 runs of 2. A read with no bookmark gives all 500, and so does the control.
+That breaks H2 and X10, and recovery.md's word that such a bookmark stops with `has gone back`. It is what is left of [bookmark-through-a-rollback](bookmark-through-a-rollback.md).
+
+The script could not set up on a5a6928b, which has the older bug.
+
+## Cause
+
+`LiveReader.read` raises each absent ancestor to `Offsets.FINISHED`, and notes no claim for that. `Bookmark.claims` leaves out rows that are `FINISHED`, and the lane's earlier claim is unsealed and still true.
+`LiveLanes.requireHistoryOf` ignores the claims on the lost children, since they are absent. So nothing notices that a lane which the bookmark holds to be finished is open.
+
+## Test
+
+[Its script](../../testing/repro/suspects/bookmark-passes-a-reopened-lane).
