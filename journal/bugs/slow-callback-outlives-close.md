@@ -33,3 +33,4 @@ None.
 ## Test
 
 `test_close_waits_for_a_callback_that_outlasts_a_gateways_silence`, in `clients/test`.
+On real processes, [its script](../../testing/repro/gateways/slow-callback-outlives-close).
