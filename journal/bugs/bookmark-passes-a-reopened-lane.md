@@ -1,6 +1,6 @@
 # bookmark-passes-a-reopened-lane
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester (a model)
 
@@ -19,6 +19,18 @@ The script could not set up on a5a6928b, which has the older bug.
 `LiveReader.read` raises each absent ancestor to `Offsets.FINISHED`, and notes no claim for that. `Bookmark.claims` leaves out rows that are `FINISHED`, and the lane's earlier claim is unsealed and still true.
 `LiveLanes.requireHistoryOf` ignores the claims on the lost children, since they are absent. So nothing notices that a lane which the bookmark holds to be finished is open.
 
+## Fix
+
+A child knows where its ancestors ended. A bookmark that passes a retired lane now keeps that end as a seal. A read stops with `has gone back` if the lane is there with another end, or has been retired again with a later one.
+
+A child from before format 5, or from a repair, knows no such ends. So a read with no `--to` also stops if a lane that it has finished is open.
+
+## Cost
+
+No format changes. By reading, a bookmark that was made after a rollback also stops, if a surviving child says that its retired parent had more messages than were left to read.
+
+Where no end was kept, a lane that has been sealed again by the next read still goes unnoticed, and with `--to` so does an open one.
+
 ## Test
 
-[Its script](../../testing/repro/suspects/bookmark-passes-a-reopened-lane).
+`RetiredLaneTest`, and [its script](../../testing/repro/suspects/bookmark-passes-a-reopened-lane).

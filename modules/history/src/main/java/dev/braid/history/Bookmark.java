@@ -2,6 +2,7 @@ package dev.braid.history;
 
 import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.model.HistoryStamp;
+import dev.braid.protocol.model.Range;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -136,6 +137,23 @@ public final class Bookmark {
   void noteRead(StampedOffset offset) {
     read.merge(
         offset.lane(), offset, (old, now) -> old.sealed() || old.next() > now.next() ? old : now);
+  }
+
+  /** It takes a retired lane to have ended there, unless it had finished with it already. */
+  void noteRetired(long lane, long end) {
+    if (isFinishedWith(lane)) {
+      return;
+    }
+    StampedOffset own = read.get(lane);
+    boolean reached = own != null && own.next() == end;
+    if (!reached) {
+      histories.remove(lane); // Those stamps stop short of the end.
+    }
+    noteRead(new StampedOffset(lane, end, reached ? own.stamp() : HistoryStamp.UNKNOWN, true));
+  }
+
+  boolean isFinishedWith(long lane) {
+    return given.lowest(lane, Range.ALL) == Offsets.FINISHED;
   }
 
   void noteHistory(LaneHistory history) {

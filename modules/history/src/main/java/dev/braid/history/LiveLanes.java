@@ -185,6 +185,24 @@ public final class LiveLanes {
     return Stream.concat(parents().stream(), earlier).filter(this::isAbsent);
   }
 
+  /** By lane, where retired ancestors with wanted positions ended, as far as these lanes know. */
+  Map<Long, Long> retiredEnds() {
+    Map<Long, Long> ends = new HashMap<>();
+    for (Located child : located.values()) {
+      if (child.extent.earlier().isPresent() && lacksAParent(child)) {
+        List<LaneExtent.Earlier> withMessages = child.extent.earlier().orElseThrow();
+        withMessages.stream()
+            .filter(it -> it.range().overlaps(range))
+            .forEach(it -> ends.merge(it.lane(), it.end(), Math::max));
+        child.lane.parents().stream()
+            .filter(parent -> withMessages.stream().noneMatch(it -> it.lane() == parent))
+            .forEach(parent -> ends.putIfAbsent(parent, 0L));
+      }
+    }
+    ends.keySet().removeAll(located.keySet());
+    return ends;
+  }
+
   /** No later message will have an earlier time of day. Empty before format 5. */
   public OptionalLong timeMillis() {
     return located.values().stream()
@@ -215,11 +233,15 @@ public final class LiveLanes {
     return millis < query.fromMillis() ? 0 : millis;
   }
 
-  /** Throws if a lane has lost any of what the bookmark has passed. */
+  /** Throws if a lane has lost any of what the bookmark has passed, or has gone on past its end. */
   void requireHistoryOf(Bookmark bookmark) {
+    if (!bookmark.isOf(clusterId, topic.id())) {
+      return;
+    }
+    requireNoneReopened(bookmark);
     bookmark
         .claims()
-        .filter(it -> bookmark.isOf(clusterId, topic.id()) && !isAbsent(it.lane()))
+        .filter(it -> !isAbsent(it.lane()))
         .filter(it -> !it.isIn(located.get(it.lane()).extent))
         // An archive may have come further since the lane was asked.
         .gather(
@@ -228,16 +250,39 @@ public final class LiveLanes {
         .forEach(it -> it.getValue().ifPresent(now -> require(it.getKey(), now.extent)));
   }
 
+  private void requireNoneReopened(Bookmark bookmark) {
+    Map<Long, Long> ends = retiredEnds();
+    Stream<Long> grown =
+        bookmark
+            .claims()
+            .filter(it -> it.sealed() && it.next() < ends.getOrDefault(it.lane(), 0L))
+            .map(StampedOffset::lane);
+    // A child may not know its parent's end. But only a seal finishes a read with no last time.
+    Stream<Long> open =
+        located.values().stream()
+            .filter(it -> !it.extent.closed() && query.toMillis() == Query.ALL.toMillis())
+            .map(Located::id)
+            .filter(bookmark::isFinishedWith);
+    Optional<Long> reopened = Stream.concat(grown, open).findFirst();
+    if (reopened.isPresent()) {
+      throw goneBack(reopened.get(), "more messages");
+    }
+  }
+
   private static void require(StampedOffset passed, LaneExtent extent) {
     if (!passed.isIn(extent)) {
-      throw new IllegalStateException(
-          "the cluster has gone back, so lane "
-              + passed.lane()
-              + " may have other messages below offset "
-              + passed.next()
-              + " than were read or archived. Read it again with a new bookmark, and with --archive"
-              + " ''");
+      throw goneBack(passed.lane(), "other messages below offset " + passed.next());
     }
+  }
+
+  private static IllegalStateException goneBack(long lane, String what) {
+    return new IllegalStateException(
+        "the cluster has gone back, so lane "
+            + lane
+            + " may have "
+            + what
+            + " than were read or archived. Read it again with a new bookmark, and with --archive"
+            + " ''");
   }
 
   Range rangeIn(Located lane) {

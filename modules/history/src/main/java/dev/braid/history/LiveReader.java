@@ -65,6 +65,7 @@ public final class LiveReader {
       bookmark.noteDropped(lanes.droppedMillis());
       all.forEach(it -> pass(it, it.extent().start()));
     }
+    lanes.retiredEnds().forEach(bookmark::noteRetired);
     lanes.absentAncestors().forEach(it -> given.raise(it, Range.ALL, Offsets.FINISHED));
     for (LiveLanes.Located lane : all) {
       LaneExtent extent = lane.extent();
@@ -142,7 +143,7 @@ public final class LiveReader {
 
   private List<Long> unfinishedParentsOf(LiveLanes.Located child) {
     return child.lane().parents().stream()
-        .filter(it -> lanes.isAbsent(it) && given.lowest(it, Range.ALL) != Offsets.FINISHED)
+        .filter(it -> lanes.isAbsent(it) && !bookmark.isFinishedWith(it))
         .toList();
   }
 

@@ -75,12 +75,12 @@ class LiveLanesTest {
     return new LaneExtent(0, 0, 1, 1, 0, 0, sealed, sealed ? List.of(MERGED) : List.of());
   }
 
-  private static LaneInfo lane(long id, long start, long end, int epoch, Long... parents) {
+  static LaneInfo lane(long id, long start, long end, int epoch, Long... parents) {
     var origin = new LaneInfo.Origin(Range.ALL, 1, 0, 0);
     return new LaneInfo(id, 1, new Range(start, end), epoch, List.of(parents), origin);
   }
 
-  private static ClusterView view(LaneInfo... lanes) {
+  static ClusterView view(LaneInfo... lanes) {
     var topic = new TopicInfo(1, "pay", 1, TopicSettings.DEFAULT, 0, "", false);
     return new ClusterView(
         1, 1, List.of(), List.of(), List.of(topic), List.of(), List.of(lanes), List.of());

@@ -1,0 +1,152 @@
+package dev.braid.history;
+
+import static dev.braid.history.LiveLanesTest.lane;
+import static dev.braid.history.LiveLanesTest.view;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.client.Admin;
+import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.HistoryStamp;
+import dev.braid.protocol.model.LaneExtent;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Range;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A bookmark last saw a lane open, and next finds only its child. */
+class RetiredLaneTest implements Receiver {
+  private static final LaneInfo PARENT = lane(1, 0, Range.ALL.end(), 0);
+  private static final LaneInfo CHILD = lane(2, 0, Range.ALL.end(), 1, 1L);
+  private static final long STAMP = 7;
+
+  private final List<String> missing = new ArrayList<>();
+  private Bookmark bookmark = new Bookmark(Query.ALL);
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "100, true", "100, false"})
+  void itIsRefusedIfTheLaneIsOpenAgain(long end, boolean childKnowsEnd) {
+    read(Map.of(PARENT, parent(end, STAMP)));
+    read(Map.of(CHILD, childKnowsEnd ? childAfter(end) : child(Optional.empty())));
+
+    assertRefused(Map.of(PARENT, parent(600, STAMP)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100})
+  void orHasGrownAndBeenSealedAgain(long end) {
+    passRetirementAt(end);
+
+    assertRefused(Map.of(PARENT, parent(600, STAMP, CHILD), CHILD, childAfter(600)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100})
+  void orHasGrownAndBeenRetiredAgain(long end) {
+    passRetirementAt(end);
+
+    assertRefused(Map.of(CHILD, childAfter(600)));
+  }
+
+  @Test
+  void orHasAsManyMessagesOfAnotherHistory() {
+    passRetirementAt(100);
+
+    assertRefused(Map.of(PARENT, parent(100, STAMP + 1, CHILD), CHILD, childAfter(100)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100})
+  void itGoesOnIfOnlyTheRetirementWasUndone(long end) {
+    passRetirementAt(end);
+
+    read(Map.of(PARENT, parent(end, STAMP, CHILD), CHILD, childAfter(end)));
+    read(Map.of(CHILD, childAfter(end)));
+
+    assertThat(missing).isEmpty();
+  }
+
+  @Test
+  void itHoldsNoStampAgainstMessagesThatItMissed() {
+    read(Map.of(PARENT, parent(100, STAMP)));
+    read(Map.of(CHILD, childAfter(200)));
+
+    assertThat(missing).hasSize(1);
+    assertThatCode(() -> bookmark.requireSameAs(new StampedOffset(1, 150, STAMP + 1, false)))
+        .doesNotThrowAnyException();
+  }
+
+  private void passRetirementAt(long end) {
+    read(Map.of(PARENT, parent(end, STAMP)));
+    read(Map.of(CHILD, childAfter(end)));
+  }
+
+  private void assertRefused(Map<LaneInfo, LaneExtent> lanes) {
+    assertThatThrownBy(() -> read(lanes)).hasMessageContaining("has gone back");
+  }
+
+  private void read(Map<LaneInfo, LaneExtent> lanes) {
+    Admin admin =
+        (Admin)
+            Proxy.newProxyInstance(
+                Admin.class.getClassLoader(),
+                new Class<?>[] {Admin.class},
+                (_, method, arguments) ->
+                    switch (method.getName()) {
+                      case "cluster" -> view(lanes.keySet().toArray(LaneInfo[]::new));
+                      case "locateTimes" ->
+                          lanes.get((long) arguments[0] == PARENT.id() ? PARENT : CHILD);
+                      default -> throw new AssertionError(method);
+                    });
+    bookmark = new Bookmark(bookmark.image());
+    assertThat(LiveReader.read(new LiveLanes(admin, "pay", Query.ALL), bookmark, this)).isTrue();
+  }
+
+  /** All its messages have expired. */
+  private static LaneExtent parent(long end, long stamp, LaneInfo... children) {
+    return new LaneExtent(
+        end,
+        end,
+        end,
+        end,
+        0,
+        0,
+        children.length > 0,
+        List.of(children),
+        0,
+        Optional.empty(),
+        List.of(new HistoryStamp(0, stamp)));
+  }
+
+  private static LaneExtent childAfter(long end) {
+    var earlier = new LaneExtent.Earlier(PARENT.id(), Range.ALL, end);
+    return child(Optional.of(end == 0 ? List.of() : List.of(earlier)));
+  }
+
+  private static LaneExtent child(Optional<List<LaneExtent.Earlier>> earlier) {
+    return new LaneExtent(0, 0, 0, 0, 0, 0, false, List.of(), 0, earlier, List.of());
+  }
+
+  @Override
+  public void onMessage(Delivery delivery) {
+    throw new AssertionError(delivery);
+  }
+
+  @Override
+  public void onMissing(String which) {
+    missing.add(which);
+  }
+
+  @Override
+  public boolean wantsMore(double share) {
+    return true;
+  }
+}
