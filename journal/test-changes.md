@@ -1354,8 +1354,10 @@ The same reader wrote none of these, and read them without running them.
 | `StandbyTest.aGroupIsOvertakenOnly…` | Uses the new command to overtake | As strict for the new design. It adds a stale ID, a repeat and the kept limit |
 | `LaterHistoryTest` | A marked case became a row, beside three more | Stricter |
 | `UnrepairedRollbackTest.evenInFormat4` | Unmarked | Stricter. The new mark is on a new case |
-| `late-call-is-vouched-too-late` | Gains 9 groups whose slow call is earlier | Stricter. The first 18 stay, any overlap fails, and a run with no slow call gives no verdict |
+| `late-call-is-vouched-too-late` | Gains 9 groups whose slow call is earlier | Stricter: any overlap fails, and a run with no slow call gives no verdict. But it began from a form that the tester later widened. With the wider moments back, it passed in one run |
 | `MirrorGapsIT`, `ObservationTest` | Set-ups use `ensureCopiers`, or a shared method | The same steps and assertions |
 | `TrackerIT` | Two new marked cases | Nothing is weakened. Their patterns are only AssertJ's stock words: name those assertions with `as` |
+| `busy-program-starves-its-producer` | Rewritten to want one send confirmed in 12 s | It showed a delay, where the bug is failed sends. The tester's script is back |
+| `switch-leaves-a-group-named-like-a-mirror` | Makes its group by `ensureCopiers`, if the name is refused | As strict. The verdict is unchanged, and the bug stays open |
 
 This reader moved the steps of `GrpcCrowdIT` and `SlowLedgerIT` into shared methods, with the same sizes and limits. Nobody else has read that change yet.

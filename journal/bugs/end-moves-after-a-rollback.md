@@ -30,4 +30,4 @@ After such a rollback, the group gets the retained messages of that log that it 
 
 ## Test
 
-`RolledBackCatalogTest`. The tester's script has not been run on the fix.
+`RolledBackCatalogTest`. The tester's script passed in one run on the fix.

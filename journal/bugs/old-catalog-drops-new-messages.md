@@ -30,4 +30,4 @@ Such a log frees no space while the controller is down.
 
 ## Test
 
-`RolledBackCatalogTest`. The tester's script has not been run on the fix.
+`RolledBackCatalogTest`. The tester's script passed in one run on the fix.

@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-`ViewsTest`. The tester's script has not been run on the fix.
+`ViewsTest`. The tester's script passed in one run on the fix.
