@@ -65,7 +65,7 @@ class RolledBackCatalogTest {
             .findFirst()
             .orElseThrow();
     Rollback.moveTo(cluster.admin(), "orders", three.stream().map(SimNode::id).toList());
-    world.runFor(3 * SECOND);
+    world.runFor(400 * SECOND); // A parent on the frozen nodes would hold back every trim.
     SimProducer producer = cluster.producer("orders");
     var copies = three.stream().map(it -> it.machine().disk().backUp()).toList();
     change.run();

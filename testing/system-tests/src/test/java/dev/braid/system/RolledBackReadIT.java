@@ -9,6 +9,7 @@ import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.LocalNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -84,6 +85,31 @@ class RolledBackReadIT {
     String offline = "read pay --json --offline" + place;
     assertThat(release.fail(1, offline + " --bookmark late", "")).contains("has gone back");
     assertThat(release.text(offline + " --bookmark early")).hasLineCount(7);
+  }
+
+  @Test
+  void aBookmarkThatFoundALaneRetiredIsRefusedOnceThatIsOpenAgain() throws Exception {
+    Release release = new Release(folder);
+    cluster.start(1, Map.of("producer-window-millis", "10000")); // Lanes are retired after this.
+    cluster.admin.createTopic(
+        "pay", 1, TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofSeconds(3)));
+    String online = " --timeout 60s --seeds " + cluster.seeds();
+    String read = "read pay --bookmark place" + online;
+    long root = cluster.admin.cluster().lanes().getFirst().id();
+    LocalNode node = cluster.processes.nodes().getFirst();
+    node.stop();
+    FaultsIT.copy(node.data(), folder.resolve("backup"));
+    cluster.processes.start();
+    release.succeed("lane split " + root + online, "");
+    Wait.until(() -> assertThat(cluster.admin.cluster().lanes()).noneMatch(it -> it.id() == root));
+    release.succeed(read, "");
+    release.succeed(read, "");
+    node.kill();
+    node.wipe();
+    FaultsIT.copy(folder.resolve("backup"), node.data());
+    cluster.processes.start();
+
+    assertThat(release.fail(1, read, "")).contains("has gone back");
   }
 
   private static void awaitArchived(Release release, String place, int count) {
