@@ -1359,5 +1359,6 @@ The same reader wrote none of these, and read them without running them.
 | `TrackerIT` | Two new marked cases | Nothing is weakened. Their patterns are only AssertJ's stock words: name those assertions with `as` |
 | `busy-program-starves-its-producer` | Rewritten to want one send confirmed in 12 s | It showed a delay, where the bug is failed sends. The tester's script is back |
 | `switch-leaves-a-group-named-like-a-mirror` | Makes its group by `ensureCopiers`, if the name is refused | As strict. The verdict is unchanged, and the bug stays open |
+| `RolledBackCatalogTest` | Waits 400 s before its snapshots, not 3 | Stricter. A parent lane held back the trim that it tests. The fault and assertions are the same |
 
 This reader moved the steps of `GrpcCrowdIT` and `SlowLedgerIT` into shared methods, with the same sizes and limits. Nobody else has read that change yet.
