@@ -1,6 +1,6 @@
 # batches-starve-the-event-loop
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -20,8 +20,10 @@ A TypeScript worker with a backlog, a concurrency above 1 and a handler that com
 The stream's thread sends each result and receives the next batch during the following call, so the port is never empty. Timers, sockets and other workers' ports all wait for 1,000 calls. By reading, so do producers and signal handlers.
 The thread's own heartbeats for the starved worker end after 8 s.
 
-To hand each event on by `setImmediate`, and the port's `close` behind them, would let the loop turn.
+## Fix
+
+Each event is handed on by `setImmediate`, and the port's `close` behind them, so the loop turns.
 
 ## Test
 
-[Its script](../../testing/repro/gateways/batches-starve-the-event-loop).
+"timers run while a worker has a backlog", in `clients/test`, and [its script](../../testing/repro/gateways/batches-starve-the-event-loop).

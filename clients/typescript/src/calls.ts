@@ -61,8 +61,10 @@ export function callApart(route: Route, onEvent: (event: CallEvent) => void, onN
   if (thread === undefined) startThread(onNoThread);
   if (!thread) return callHere(route, onEvent);
   const { port1, port2 } = new MessageChannel();
-  port1.on("message", onEvent);
-  port1.on("close", () => onEvent({ code: status.UNAVAILABLE, details: "the stream's thread has ended" }));
+  // Node drains a port without turning the event loop, so handlers must not run from its events.
+  const handOn = (event: CallEvent) => setImmediate(onEvent, event);
+  port1.on("message", handOn);
+  port1.on("close", () => handOn({ code: status.UNAVAILABLE, details: "the stream's thread has ended" }));
   thread.postMessage({ route, port: port2 }, [port2]);
   const call: RawCall = {
     write: (request) => port1.postMessage(Uint8Array.from(request)), // Or its whole pool would be copied.

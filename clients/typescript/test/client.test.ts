@@ -205,6 +205,25 @@ test("a handler may block the event loop briefly, time after time", async () => 
   }
 });
 
+test("timers run while a worker has a backlog", async () => {
+  const topic = newTopic("backlog");
+  await using producer = new Producer(CLUSTER, topic);
+  await Promise.all(Array.from({ length: 100 }, (_, order) => producer.send({ ...PAYMENT, subKey: `${order}` })));
+  const program = `
+    import { Cluster, Worker } from "braid-client";
+    let [calls, inARow, most] = [0, 0, 0];
+    setInterval(() => (inARow = 0), 1).unref();
+    const worker = new Worker(new Cluster(process.env.GATEWAY), "${topic}", "reader", () => {
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 50);
+      most = Math.max(most, ++inARow);
+      if (++calls === 100) worker.stop();
+    }, { concurrency: 4, maxBatch: 1 });
+    await worker.run();
+    console.log(String(most));`;
+  const most = Number(execFileSync(process.execPath, ["--input-type=module", "--eval", program]));
+  assert.ok(most > 0 && most <= 8, `${most} calls ran with no timer between them`);
+});
+
 test("a call that outlives its stream keeps its messages", async () => {
   const topic = newTopic("outlived");
   const { cluster, sockets } = await newLink(1e9);
