@@ -112,7 +112,7 @@ final class ReplaySender extends SliceSender {
     page = page != null && replayed < page.to() ? page : null;
     hadLettersAt = replayed < parked.letters() ? context.nanos() : hadLettersAt;
     if (isComplete(parked) || waitsInVain()) {
-      unpark(parked.offset());
+      unpark();
     } else if (reader.hasGivenUp()) {
       String error = "dead letter " + replayed + " is no longer in the dead-letter topic";
       delivery.regrant(
@@ -147,7 +147,7 @@ final class ReplaySender extends SliceSender {
   }
 
   /** The slice goes back for any messages that were not copied, since the lane still has those. */
-  private void unpark(long copiedTo) {
+  private void unpark() {
     context.mark("group.unparked");
     // First, or the lane could pass the next row on to a child, still parked.
     groupLane.cursor().parking().idsOf(parked().subKey()).stream()
@@ -157,6 +157,11 @@ final class ReplaySender extends SliceSender {
     delivery.regrant(
         this,
         planned -> {
+          // While the slice was recalled, more may have been copied, and then trimmed.
+          if (replayed < parked().letters()) {
+            return planned;
+          }
+          long copiedTo = parked().offset();
           List<Slice> slices =
               planned.slices().stream()
                   .map(it -> new Slice(it.grant(), it.range(), copiedTo, it.worker()))

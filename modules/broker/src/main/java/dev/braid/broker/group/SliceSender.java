@@ -398,7 +398,8 @@ sealed class SliceSender permits ReplaySender, HeldSender {
 
   /** Tells the worker of offsets that held nothing for it, so that its progress can pass them. */
   private void flush() {
-    if (emptyTo > sent && announce()) {
+    // To announce it on a new connection rewinds it.
+    if (emptyTo > sent && announce() && emptyTo > sent) {
       deliver(new Page(groupLane.lane.id(), sent, emptyTo, new byte[0]));
     }
   }

@@ -1,0 +1,19 @@
+# command-is-never-answered
+
+- Status: open
+- Class: Stops
+- Found by: the simulator, in 4,000 fresh seeds on d956c5a0
+
+## How it showed
+
+In two seeds of 4,000, an operator's command had no answer long after every fault had ended.
+
+The judge ended those runs there, before its last checks.
+
+## Cause
+
+Not traced. No fix was tried.
+
+## Test
+
+`RareSeedsTest`, seeds 91001577 and 91002867.
