@@ -12,7 +12,7 @@ The judge ended those runs there, before its last checks.
 
 ## Cause
 
-Not traced. No fix was tried.
+Seed 91002867 passes since followers that [wait for the controller](restart-without-a-controller.md) say so. Seed 91001577 is not traced.
 
 ## Test
 

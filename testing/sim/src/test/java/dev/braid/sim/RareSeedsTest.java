@@ -18,7 +18,7 @@ class RareSeedsTest {
   @KnownBug(
       value = "command-is-never-answered",
       failure = "RECOVERS: waited in vain until the operator's commands are answered",
-      cases = {"91001577", "91002867"})
+      cases = "91001577")
   void theSystemKeepsItsPromises(long seed) {
     Campaign campaign = Campaign.run(SystemScenario::play, seed, 1, 1, System.out::println);
 

@@ -276,8 +276,9 @@ final class OpenLog implements RaftOwner {
   /** Once it has joined. */
   NodeReport.OfReplica report(boolean caughtUp, Optional<String> obstacle) {
     NodeReport.Role following = caughtUp ? NodeReport.Role.FOLLOWER : NodeReport.Role.CATCHING_UP;
-    if (leadership != null && isLeaveOverdue()) {
-      return report(NodeReport.Role.WAITING, "restarted, and waits to hear from the controller");
+    if ((leadership != null || !caughtUp) && isLeaveOverdue()) {
+      NodeReport.Role role = leadership == null ? following : NodeReport.Role.WAITING;
+      return report(role, "restarted, and waits to hear from the controller");
     }
     return report(
         isServing() ? NodeReport.Role.LEADER : following, obstacle.orElseGet(scrubber::describe));
