@@ -16,6 +16,9 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | the check | `archives_brief`, `mirrors_brief` and `named` have run only on four busy cores, where they broke promises of time and no others. Writes waited up to 7.3 s after a cold start, and once 5.9 s with no fault, while the machine stalled |
 | rollbacks | An incomplete final copy ends with 70, not 2. Once, a read just after "now has all its messages" lacked 17 copies |
 | full disks | A full log saves its uptime twice a minute. Nine logs would use up the default reserve in four months |
+| bookmarks | Once, a bookmark over 256 leaders old skipped 100 messages after a rollback, with no error. On seed 91402 of `record/mix.py`, a read left one lane out of its expired ranges, though it ended with 1 |
+| seeds | On d956c5a0, a write waited 5 s in seed 91003805. It passes on later commits, and was not traced |
+| gateways | A lease of 1.5 s may let no call begin at round trips near that. `kafka-retries-redo-a-burst` missed its 120 s twice on two cores |
 | upgrades | Once in five runs, the format was raised just after a node was killed. A heartbeat is believed for 2 s |
 
 These leads about delivery are closed.
