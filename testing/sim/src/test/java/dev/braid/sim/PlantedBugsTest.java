@@ -142,7 +142,7 @@ class PlantedBugsTest {
           an outage counts against a message, client.core.worker.HandlerErrors, blamesMessage, true, ONLY_POISON
           progress passes a lost dead letter, broker.group.DeadLetterWriter, isAcknowledged, true, SAVED
           children start before the dead letters, broker.lane.Parking, isSettledAt, true, NO_GAPS
-          live messages overtake a replay, broker.group.ReplaySender, isComplete, true, NO_GAPS
+          live messages overtake a replay, broker.group.ReplaySender, hasReplayedAll, true, NO_GAPS
           """)
   void aBugInDeadLetters(String bug, String type, String method, boolean answer, String invariant)
       throws ReflectiveOperationException {

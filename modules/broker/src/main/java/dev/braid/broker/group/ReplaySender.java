@@ -137,7 +137,11 @@ final class ReplaySender extends SliceSender {
 
   /** Whether every message of the sub-key below the slice's offset has been replayed. */
   private boolean isComplete(ParkedSubKey parked) {
-    return replayed == parked.letters() && parked.offset() == handled();
+    return hasReplayedAll(parked) && parked.offset() == handled();
+  }
+
+  private boolean hasReplayedAll(ParkedSubKey parked) {
+    return replayed >= parked.letters();
   }
 
   /** The dead-letter topic may be full. Another parked sub-key must not get ahead of its slice. */
@@ -158,7 +162,7 @@ final class ReplaySender extends SliceSender {
         this,
         planned -> {
           // While the slice was recalled, more may have been copied, and then trimmed.
-          if (replayed < parked().letters()) {
+          if (!hasReplayedAll(parked())) {
             return planned;
           }
           long copiedTo = parked().offset();
