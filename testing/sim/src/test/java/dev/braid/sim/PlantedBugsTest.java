@@ -47,7 +47,6 @@ class PlantedBugsTest {
           """
           a child does not wait for watermarks, broker.lane.NamedProducers, isAwaited, false, ONCE
           a page is taken for old news, broker.lane.Watermarks, includes, true, ONCE
-          any higher number is accepted, broker.lane.NamedProducers, follows, true, NO_GAPS
           """)
   void aBugInNamedProducers(
       String bug, String type, String method, boolean answer, String invariant)
@@ -55,6 +54,16 @@ class PlantedBugsTest {
     assertCaught(
         new Mutant().replace(type, method, code -> code.loadConstant(answer ? 1 : 0).ireturn()),
         invariant);
+  }
+
+  /** The leader and its log each refuse one. */
+  @Test
+  void anyHigherNumberIsAccepted() throws ReflectiveOperationException {
+    assertCaught(
+        new Mutant()
+            .replace("broker.intake.RoundEnds", "extendBy", YES)
+            .replace("broker.lane.NamedProducers", "follows", YES),
+        "NO_GAPS");
   }
 
   @Test
