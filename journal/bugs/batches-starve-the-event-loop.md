@@ -24,6 +24,10 @@ The thread's own heartbeats for the starved worker end after 8 s.
 
 Each event is handed on by `setImmediate`, and the port's `close` behind them, so the loop turns.
 
+## Cost
+
+One more turn of the event loop for each batch. It was not timed.
+
 ## Test
 
 "timers run while a worker has a backlog", in `clients/test`, and [its script](../../testing/repro/gateways/batches-starve-the-event-loop).

@@ -90,7 +90,29 @@ public final class LiveReader {
     }
     if (!isNew) {
       missing.forEach(receiver::onMissing);
+      if (!missing.isEmpty()) {
+        reportOlderAncestors();
+      }
     }
+  }
+
+  /** A lane knows only its nearest ancestors that had messages. Those may hide others. */
+  private void reportOlderAncestors() {
+    List<Long> seen = bookmark.claims().map(StampedOffset::lane).distinct().sorted().toList();
+    Set<Long> nearest = lanes.retiredEnds().keySet();
+    if (nearest.stream().allMatch(it -> seen.contains(it) || bookmark.isFinishedWith(it))) {
+      return;
+    }
+    for (long lane : seen) {
+      if (lanes.isAbsent(lane) && !nearest.contains(lane) && !bookmark.isFinishedWith(lane)) {
+        receiver.onMissing(restOf(lane, bookmark.query().range()) + ", if it had any");
+      }
+    }
+    receiver.onMissing("any messages of other lanes that came and went since the last read");
+  }
+
+  private String restOf(long lane, Range wanted) {
+    return "lane " + lane + ", offsets from " + given.lowest(lane, wanted);
   }
 
   /** False if it was told to stop. */
@@ -129,9 +151,7 @@ public final class LiveReader {
         || child.extent().bornMillis() < bookmark.query().fromMillis()) {
       return List.of();
     } else if (child.extent().earlier().isEmpty()) {
-      return parents.stream()
-          .map(it -> "lane " + it + ", offsets from " + given.lowest(it, wanted))
-          .toList();
+      return parents.stream().map(it -> restOf(it, wanted)).toList();
     }
     List<Span> retired =
         child.extent().earlier().orElseThrow().stream()

@@ -84,6 +84,21 @@ class RetiredLaneTest implements Receiver {
         .doesNotThrowAnyException();
   }
 
+  @Test
+  void itNamesBothOfTwoRetiredGenerations() {
+    var between = new LaneExtent.Earlier(3, Range.ALL, 20);
+    LaneInfo grandchild = lane(CHILD.id(), 0, Range.ALL.end(), 2, between.lane());
+
+    read(Map.of(PARENT, parent(100, STAMP)));
+    read(Map.of(grandchild, child(Optional.of(List.of(between)))));
+
+    assertThat(missing)
+        .containsExactly(
+            "lane 3, offsets 0 to 19",
+            "lane 1, offsets from 100, if it had any",
+            "any messages of other lanes that came and went since the last read");
+  }
+
   private void passRetirementAt(long end) {
     read(Map.of(PARENT, parent(end, STAMP)));
     read(Map.of(CHILD, childAfter(end)));
@@ -103,7 +118,11 @@ class RetiredLaneTest implements Receiver {
                     switch (method.getName()) {
                       case "cluster" -> view(lanes.keySet().toArray(LaneInfo[]::new));
                       case "locateTimes" ->
-                          lanes.get((long) arguments[0] == PARENT.id() ? PARENT : CHILD);
+                          lanes.entrySet().stream()
+                              .filter(it -> it.getKey().id() == (long) arguments[0])
+                              .findAny()
+                              .orElseThrow()
+                              .getValue();
                       default -> throw new AssertionError(method);
                     });
     bookmark = new Bookmark(bookmark.image());
