@@ -23,7 +23,7 @@ Each limit that the bug pages, tests, journal or manual of a5a6928b admitted, an
 | named-replay-stored-again | producers | open | [Its page](bugs/named-replay-stored-again.md) |
 | credentials-rename-producers | producers | open | [named-replay-stored-again](bugs/named-replay-stored-again.md): 50 replayed rows were stored again, under new IDs |
 | restore-right-forges-messages | copies | not tried: H6 needs it | A restore must give messages their old IDs |
-| copies-get-new-times | copies | open | [Its page](bugs/copies-get-new-times.md) |
+| copies-get-new-times | copies | fixed, in format 5 | [Its page](bugs/copies-get-new-times.md) |
 | switch-dies-after-the-fence | copies | no loss shown | A switch was killed once at the fence, and once at the promotion. Run again, each ended with 0. The new site had all 200 messages once, and a group that had handled them got none again. The second left that group at the old site, as [the manual](../docs/second-site.md) says |
 | undeclared-restore-skips | disks | fixed, in format 5 | `RolledBackClientsTest.soItIsIfEveryDiskGoesBackAndNoRestoreIsDeclared` |
 | copier-can-miss-a-rollback | disks | fixed, in format 5 | [copier-through-a-rollback](bugs/copier-through-a-rollback.md) |

@@ -1,6 +1,6 @@
 # copies-get-new-times
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a model, which tried a limit that the manual admits
 
@@ -16,8 +16,18 @@ A copy gets the log time of its copying, and reads go by log time.
 
 ## Fix
 
-None was tried. A copy would have to store its first time, and lanes would need an index of those times, which do not rise with the offset. Until then, read old spans from the old site's archive.
+Each lane keeps the time of its last copy, whether a mirror, a restore or a rollback made it, and `DateCopies` asks for that. A read whose span ends by then says that it is partial, and ends with 1. So does any read of a standby that has an end, since more copies may come. An archive stores that time as it begins.
+
+Copying only makes a time later. So a span with no end, a seek and a group's start miss nothing, unless the new site's clocks are behind the old one's.
+
+To give just the messages of the span, a copy would have to store its first time, and lanes would need an index of those times, which do not rise with the offset. That was not built. Nor could the controller keep the time of a promotion: that would change a topic's frozen bytes, and miss the copies of a rollback.
+
+Format 4 stored nothing that tells a copy from another message. For its messages, a read is partial if its span ends before the topic was created here. A span that ends between that and the promotion is not caught, nor is `--offline` on an archive that an older copier began.
+
+## Cost
+
+Such a read ends with 1 even if it missed nothing. A read with `--to` makes one more call for each lane. Format 5 gains a call, its answer, and a last part of a checkpoint, which is left out where there is no copy.
 
 ## Test
 
-`testing/repro/suspects/copies-get-new-times`, which `OpenBugsIT` runs.
+`CopiedTopicIT.noReadClaimsASpanThatEndsBeforeACopy`, and `CopyTimesTest` for checkpoints. `testing/repro/suspects/copies-get-new-times` showed it on real processes.

@@ -149,6 +149,12 @@ public interface Admin extends AutoCloseable {
   LaneExtent locateTimes(long lane, long fromMillis, long toMillis);
 
   /**
+   * The time of day at which a lane last saved a copy of a message that was first saved elsewhere;
+   * or 0. Copies from before format 5 do not count. It fails as overtaken if the lane has expired.
+   */
+  long dateCopies(long lane);
+
+  /**
    * Reads the next page of a range between two offsets, passing over many that hold nothing of it.
    * Go on from the page's {@code to}. It fails as overtaken if {@code from} has expired.
    */

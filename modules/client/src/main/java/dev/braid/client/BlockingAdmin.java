@@ -270,6 +270,11 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public long dateCopies(long lane) {
+    return call(new Operation.DateCopies(lane), Result.LastCopy.class).millis();
+  }
+
+  @Override
   public Page searchLane(long lane, Range range, long from, long to) {
     return call(new Operation.SearchLane(lane, range, from, to), Result.Messages.class).page();
   }

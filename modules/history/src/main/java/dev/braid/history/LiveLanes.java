@@ -3,11 +3,13 @@ package dev.braid.history;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
 import java.util.Comparator;
@@ -25,6 +27,9 @@ import java.util.stream.Stream;
 
 /** The lanes of a running cluster that may hold a query's messages, and the offsets to read. */
 public final class LiveLanes {
+  /** Later than every time of day. */
+  public static final long STILL_COPYING = Era.timeOfDay(Long.MAX_VALUE);
+
   private static final int CONCURRENT_CALLS = 8;
   private static final int MOST_ROUNDS = 50;
   private static final Duration FROZEN_PAUSE = Duration.ofMillis(100);
@@ -209,6 +214,32 @@ public final class LiveLanes {
         .filter(it -> it.extent.children().isEmpty() && it.extent.timeMillis() > 0)
         .mapToLong(it -> it.extent.timeMillis())
         .min();
+  }
+
+  /**
+   * The time of day up to which these lanes have saved copies; or 0. A copy has the time of its
+   * copying, so a span that ends by then may lack messages that were first saved in it.
+   */
+  public long copiedMillis() {
+    if (topic.role() == TopicRole.STANDBY || topic.isBeingRestored()) {
+      return STILL_COPYING;
+    }
+    return located.values().stream()
+        .filter(it -> it.extent.start() < it.extent.end())
+        .gather(Gatherers.mapConcurrent(CONCURRENT_CALLS, this::copiedMillis))
+        .reduce(0L, Math::max);
+  }
+
+  /** Format 4 stamped nothing, and dated no copy: any of its messages may predate the topic. */
+  private long copiedMillis(Located lane) {
+    LaneExtent extent = lane.extent;
+    boolean isStamped = StampedOffset.of(lane.id(), extent.start() + 1, extent.history()).isKnown();
+    long undated = isStamped ? 0 : Era.timeOfDay(topic.createdMillis());
+    if (extent.timeMillis() == 0) {
+      return undated; // The cluster is still in that format.
+    }
+    return Math.max(
+        undated, unlessExpired(() -> admin.dateCopies(lane.id())).orElse(extent.timeMillis()));
   }
 
   /** Whether some of a lane's wanted positions were in a parent that retention has removed. */

@@ -191,6 +191,7 @@ class AccessIT {
             new Operation.ReadLane(vault, Range.ALL, 0),
             new Operation.SearchLane(vault, Range.ALL, 0, 1),
             new Operation.LocateTimes(vault, 0, 1),
+            new Operation.DateCopies(vault),
             new Operation.ImportRecords(vault, 0, List.of()),
             new Operation.FinishRestore("pay", 1),
             new Operation.SetRole("pay", 1, TopicRole.FENCED, 1),

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * TOPIC/identity
+ * TOPIC/copied/TIME
  * TOPIC/data/HOUR/RANDOM.MANIFEST
  * TOPIC/manifests/THOUSANDS/NUMBER
  * TOPIC/indexes/FIRST-LAST-OLDEST-NEWEST
@@ -28,6 +29,7 @@ public final class Archive {
   private static final String IDENTITY = "identity";
   private static final String MANIFESTS = "manifests";
   private static final String INDEXES = "indexes";
+  private static final String COPIED = "copied";
   private static final String EXPIRED = "expired";
   private static final int MANIFESTS_PER_FOLDER = 1_000;
 
@@ -146,6 +148,17 @@ public final class Archive {
   /** In order. */
   public List<Index> indexes() {
     return numbersIn(INDEXES, 4).stream().map(it -> new Index(it[0], it[1], it[2], it[3])).toList();
+  }
+
+  /** The time of day up to which its topic had saved copies when the archive began; or 0. */
+  public long copiedMillis() {
+    return numbersIn(COPIED, 1).stream().mapToLong(it -> it[0]).max().orElse(0);
+  }
+
+  public void addCopied(long millis) {
+    if (millis > 0) {
+      create(COPIED + "/" + name(millis), new byte[0]);
+    }
   }
 
   public Expired expired() {

@@ -61,6 +61,7 @@ final class Opening {
       requireNoneOwed(
           Observation.take(admin, view, topic), admin, names); // Before anything is made.
       createGroups(admin, names);
+      archive.addCopied(new LiveLanes(admin, names.topic(), Query.ALL).copiedMillis());
       archive.add(firstManifest(admin, identity, names));
     }
     Manifest newest = archive.newest();

@@ -1,7 +1,13 @@
 package dev.braid.broker.lane;
 
 import dev.braid.log.store.Entry;
+import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.Codec;
+import dev.braid.protocol.codec.Since;
+import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Records;
 import java.util.LinkedHashMap;
@@ -17,12 +23,41 @@ final class CopiedLanes {
   /** The lane has the source's messages below that offset, or has ancestors that do. */
   record Progress(Command.Source source, long lane, long next) {}
 
+  record LastCopy(long lane, long millis) {}
+
+  /** What may end a checkpoint. */
+  sealed interface Ending {}
+
+  @Tag(1)
+  @Since(TIMES_FORMAT)
+  record Times(List<LastCopy> lanes) implements Ending {}
+
+  private static final int TIMES_FORMAT = 5;
+  private static final Codec<Ending> ENDING = Codec.of(Ending.class);
+
   private final Lanes lanes;
   private final Map<Command.Source, Progress> copies = new LinkedHashMap<>();
 
-  CopiedLanes(Lanes lanes, List<Progress> image) {
+  CopiedLanes(Lanes lanes, List<Progress> image, ByteReader rest, int format) {
     this.lanes = lanes;
     image.forEach(it -> copies.put(it.source, it));
+    if (format >= TIMES_FORMAT
+        && rest.remaining() > 0
+        && ENDING.in(format).read(rest) instanceof Times times) {
+      times.lanes.forEach(it -> lanes.get(it.lane).copiedMillis = it.millis);
+    }
+  }
+
+  /** They end a checkpoint, and are left out if no lane has a copy. */
+  void writeTimes(ByteWriter out, int format) {
+    List<LastCopy> times =
+        lanes.all().stream()
+            .filter(it -> it.copiedMillis > 0)
+            .map(it -> new LastCopy(it.id(), it.copiedMillis))
+            .toList();
+    if (format >= TIMES_FORMAT && !times.isEmpty()) {
+      ENDING.in(format).write(out, new Times(times));
+    }
   }
 
   /** It forgets those that have been retired. Every replica does so at the same entry. */
@@ -58,6 +93,9 @@ final class CopiedLanes {
 
   /** Saves records that no producer's sequence has to admit. */
   static void add(List<ByteSlice> records, Lanes lanes, Lane lane, Entry entry, byte[] frame) {
+    if (entry.format() >= TIMES_FORMAT && !records.isEmpty()) {
+      lane.copiedMillis = Math.max(lane.copiedMillis, Era.timeOfDay(lanes.clock().timeMillis()));
+    }
     for (ByteSlice record : records) {
       long position = Records.position(frame, record.from(), record.length());
       lane.add(

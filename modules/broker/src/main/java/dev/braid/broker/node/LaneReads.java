@@ -51,6 +51,7 @@ final class LaneReads {
       case Operation.ReadLane read -> read(lane, read, done);
       case Operation.SearchLane search -> search(lane, search, done);
       case Operation.LocateTimes locate -> locate(lane, locate, done);
+      case Operation.DateCopies _ -> done.accept(new Result.LastCopy(lane.copiedMillis()));
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,7 +43,8 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "It ends with:%n",
     exitCodeList = {
       "0:it printed all that it says it covered, or reached --count",
-      "1:it failed, or it names messages that expired before it came to them"
+      "1:it failed, it names messages that expired before it came to them, or the topic has"
+          + " copies that were saved after --to"
     })
 final class ReadCommand implements Callable<Integer>, Receiver {
   private static final String TIMES =
@@ -105,6 +107,9 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   private long progressAt = System.nanoTime() + PROGRESS_NANOS;
   private boolean hasGap;
 
+  /** The time up to which the topic has saved copies, if the span ends by then; or 0. */
+  private long copiedMillis;
+
   /** The time of its newest manifest, if only an archive was read; or null. */
   private String archiveWritten;
 
@@ -137,7 +142,29 @@ final class ReadCommand implements Callable<Integer>, Receiver {
       }
       report(finished);
     }
-    return hasGap ? 1 : 0;
+    return isPartial() ? 1 : 0;
+  }
+
+  private boolean isPartial() {
+    return hasGap || copiedMillis > 0;
+  }
+
+  /** Copying only makes a time later, so no span without an end can miss a copy. */
+  private void noteCopies(LongSupplier latest) {
+    Query query = bookmark.query();
+    if (query.fromMillis() < query.toMillis() && query.toMillis() != Query.ALL.toMillis()) {
+      long millis = latest.getAsLong();
+      copiedMillis = Math.max(copiedMillis, millis >= query.toMillis() ? millis : 0);
+    }
+  }
+
+  private String aboutCopies() {
+    return " Messages that were first saved in the span may be missing, since a copy has the time"
+        + " of its copying. Read the span where they were first saved, or from that site's archive;"
+        + " or give no --to"
+        + (copiedMillis == LiveLanes.STILL_COPYING
+            ? "."
+            : ". Copies may have been saved here until " + time(copiedMillis) + ".");
   }
 
   private boolean read() {
@@ -150,6 +177,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
         admin -> {
           LiveLanes lanes = new LiveLanes(admin, topic, bookmark.query());
           reachedMillis = lanes.timeMillis().orElse(beganMillis);
+          noteCopies(lanes::copiedMillis);
           return store.isGiven()
               ? store.use(topic, archive -> readBoth(admin, lanes, archive))
               : LiveReader.read(lanes, bookmark, this);
@@ -158,6 +186,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
 
   private boolean readOffline(Archive archive) {
     archiveWritten = Instant.ofEpochMilli(archive.newest().timeMillis()).toString();
+    noteCopies(archive::copiedMillis);
     return ArchiveReader.read(archive, bookmark, this);
   }
 
@@ -175,6 +204,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
               + " has ended, and later messages may have expired: read it with --offline, and the"
               + " cluster with --archive ''");
     }
+    noteCopies(archive::copiedMillis);
     return LiveReader.read(new ArchiveBehind(archive, bookmark, this), lanes, bookmark, this);
   }
 
@@ -259,7 +289,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
         new Summary(
             lines.count(),
             finished,
-            hasGap,
+            isPartial(),
             time(Math.min(since, until)),
             isOpen ? null : time(until),
             expired,
@@ -271,7 +301,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
               + (file.isPresent()
                   ? "The same command goes on."
                   : "With --bookmark, it can be continued.");
-    } else if (since >= until || since > reachedMillis) {
+    } else if (copiedMillis > 0 || since >= until || since > reachedMillis) {
       text += ". It covered no span of time in full.";
     } else {
       text +=
@@ -287,6 +317,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
                       + ", and may have been behind."
                   : "");
     }
+    text += copiedMillis > 0 ? aboutCopies() : "";
     cluster.note(summary, text + (expired ? " Earlier messages may have expired." : ""));
   }
 
