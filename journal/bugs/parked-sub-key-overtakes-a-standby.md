@@ -23,7 +23,7 @@ A standby keeps a group's limit, but does not enforce it, and it counts from the
 
 ## Cost
 
-It needs new nodes at the standby. Under an older copier, those never overtake a group. In format 4 only a leader remembers the time of the promotion, so one that is elected later counts from the message's.
+It needs new nodes at the standby. Under an older copier, those never overtake a group. Format 4 needed [another fix](restart-overtakes-a-switched-group.md).
 
 ## Test
 

@@ -16,6 +16,9 @@ final class GroupAdoptions {
   private static final Codec<Image> IMAGE = Codec.of(Image.class);
   private static final int FORMAT_OF_PROMOTIONS = 5;
 
+  /** No group has this ID. Its row says since when promotions have been recorded. */
+  private static final int RECORDING = 0;
+
   private record Adoption(int group, long uptimeMillis) {}
 
   private record Image(List<Adoption> adoptions) {}
@@ -48,11 +51,21 @@ final class GroupAdoptions {
               && !now.isStandby(it.topic());
       next.put(it.id(), it.id() > before.lastId() || promoted ? uptimeMillis : uptimeOf(it.id()));
     }
+    if (format >= FORMAT_OF_PROMOTIONS) {
+      next.put(RECORDING, uptimes.getOrDefault(RECORDING, uptimeMillis));
+    }
     uptimes = next;
   }
 
+  /** When a group began to work, at the latest. The caller saw any promotion since that uptime. */
+  long beginningOf(GroupInfo group, long watchedSince) {
+    long unrecorded = Math.min(watchedSince, uptimes.getOrDefault(RECORDING, Long.MAX_VALUE));
+    boolean hasFollowed = group.followed() > 0 && group.followed() <= Integer.MAX_VALUE;
+    return Math.max(uptimeOf(group.id()), hasFollowed ? unrecorded : 0);
+  }
+
   /** 0 if an earlier version adopted it. */
-  long uptimeOf(int group) {
+  private long uptimeOf(int group) {
     return uptimes.getOrDefault(group, 0L);
   }
 }

@@ -44,6 +44,7 @@ final class LaggingGroups {
   private final Map<Integer, Long> excusedAt = new HashMap<>();
 
   private long reviewedAt;
+  private long firstReviewUptime = Long.MAX_VALUE;
 
   LaggingGroups(
       LeaderContext context, Expiry expiry, BiFunction<Lane, GroupInfo, Arrears> arrears) {
@@ -61,6 +62,7 @@ final class LaggingGroups {
     findings = new LinkedHashMap<>();
     long now = context.clock().now().uptimeMillis();
     waits.beginReview(now);
+    firstReviewUptime = Math.min(firstReviewUptime, now);
     excusedAt
         .keySet()
         .retainAll(
@@ -118,7 +120,7 @@ final class LaggingGroups {
           Math.min(owed.heldUptimeMillis(), run.map(Run.Summary::lastUptimeMillis).orElse(now));
       long dueAt = waits.discount(lane.id(), group.id(), owed.isWaiting(), storedAt);
       if (Math.max(
-              lanes.adoptedUptimeMillis(group.id()),
+              lanes.beganUptimeMillis(group, firstReviewUptime),
               excusedAt.getOrDefault(group.id(), Long.MIN_VALUE))
           >= owedBefore) {
         continue;

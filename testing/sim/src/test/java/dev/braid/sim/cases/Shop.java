@@ -58,8 +58,12 @@ final class Shop {
 
   private Shop(
       World world, int nodes, int lanes, TopicSettings settings, LogSettings log, Tuning tuning) {
+    this(world, SimCluster.start(world, nodes, log, tuning), lanes, settings);
+  }
+
+  Shop(World world, SimCluster cluster, int lanes, TopicSettings settings) {
     this.world = world;
-    cluster = SimCluster.start(world, nodes, log, tuning);
+    this.cluster = cluster;
     admin = cluster.admin();
     run(5); // Each log's lead settles where it is wanted.
     admin.createTopic(TOPIC, lanes, settings);

@@ -25,6 +25,8 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -35,7 +37,7 @@ class StandbyTest {
   private static final String STANDBY = TopicRole.STANDBY.nameOf("pay", 1);
   private static final long SOURCE = 70_001;
 
-  private final Shop shop =
+  private Shop shop =
       new Shop(
           3,
           3,
@@ -157,6 +159,15 @@ class StandbyTest {
     write(new StandbyWrite.Followed(lane().id(), 10));
     shop.run(30);
     assertThat(stored()).isEmpty();
+  }
+
+  @Test
+  void aLimitCountsOnlyFromThePromotionInFormat4() {
+    World world = World.scripted();
+    var cluster = SimCluster.found(world, 3, 1, LogSettings.DEFAULT, Tuning.DEFAULT, 4);
+    shop = new Shop(world, cluster, 3, TopicSettings.DEFAULT);
+
+    aLimitCountsOnlyFromThePromotion();
   }
 
   @Test
