@@ -55,6 +55,9 @@ final class BlockingAdmin implements Admin {
   /** Those under way, which whoever stops the loop must end. */
   private final Set<Consumer<Result>> operations;
 
+  /** The other nodes of the last view, since a program may outlive its seeds. */
+  private volatile List<Address> spares = List.of();
+
   BlockingAdmin(Host host, Contact contact, Duration timeout, Set<Consumer<Result>> operations) {
     this.operations = operations;
     this.host = host;
@@ -64,12 +67,12 @@ final class BlockingAdmin implements Admin {
 
   @Override
   public ClusterView cluster() {
-    return call(new Operation.DescribeCluster(true), Result.Cluster.class).view();
+    return describe(true);
   }
 
   @Override
   public ClusterView cachedCluster() {
-    return call(new Operation.DescribeCluster(false), Result.Cluster.class).view();
+    return describe(false);
   }
 
   @Override
@@ -401,6 +404,16 @@ final class BlockingAdmin implements Admin {
     // Each call closes its own connection.
   }
 
+  private ClusterView describe(boolean current) {
+    ClusterView view = call(new Operation.DescribeCluster(current), Result.Cluster.class).view();
+    spares =
+        view.nodes().stream()
+            .map(it -> it.info().address())
+            .filter(it -> !contact.seeds().contains(it))
+            .toList();
+    return view;
+  }
+
   private Contact only(Address node) {
     return contact.withSeeds(List.of(node));
   }
@@ -411,7 +424,13 @@ final class BlockingAdmin implements Admin {
   }
 
   private <T extends Result> T call(Operation operation, Class<T> type) {
-    return expect(await(start(contact, operation, timeout)), type);
+    long limit = Waits.nanos(timeout);
+    return expect(
+        await(
+            start(
+                end ->
+                    Call.start(host, contact, operation, limit, end).withSpares(spares)::cancel)),
+        type);
   }
 
   private CompletableFuture<Result> start(Contact nodes, Operation operation, Duration limit) {

@@ -11,6 +11,7 @@ import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import dev.braid.protocol.wire.Ticket;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -43,6 +44,8 @@ public final class Call implements Link.Listener {
   private long askedAt;
   private int welcomedBy;
   private int nextSeed;
+  private List<Address> spares = List.of();
+  private int nextSpare;
   private int redirects;
   private int refusals;
   private boolean inDoubt;
@@ -86,6 +89,12 @@ public final class Call implements Link.Listener {
     return this;
   }
 
+  /** These are tried too, once no seed can be reached. */
+  public Call withSpares(List<Address> nodes) {
+    spares = nodes;
+    return this;
+  }
+
   /** Makes no further attempt, and does not call back. What it has sent may still take effect. */
   public void cancel() {
     cancelled = true;
@@ -93,7 +102,12 @@ public final class Call implements Link.Listener {
   }
 
   private void askNextSeed() {
-    ask(contact.seeds().get(nextSeed++ % contact.seeds().size()));
+    boolean isCutOff = !spares.isEmpty() && unreachable.containsAll(contact.seeds());
+    if (isCutOff && nextSpare++ % 2 == 0) { // Every other attempt, since a seed may come back.
+      ask(spares.get(nextSpare / 2 % spares.size()));
+    } else {
+      ask(contact.seeds().get(nextSeed++ % contact.seeds().size()));
+    }
   }
 
   private void ask(Address address) {
