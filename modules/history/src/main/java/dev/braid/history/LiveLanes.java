@@ -14,6 +14,7 @@ import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,6 +50,9 @@ public final class LiveLanes {
   private final Map<Long, Located> located = new HashMap<>();
   private final Map<Long, LaneInfo> asked = new HashMap<>();
 
+  /** The lanes that are known to have no wanted position. */
+  private final Set<Long> unwanted = new HashSet<>();
+
   /** Asks each lane's leader. What the lanes then hold is a prefix of every sub-key. */
   public LiveLanes(Admin admin, String topicName, Query query) {
     ClusterView view = admin.cluster(); // An old directory may give the name to another topic.
@@ -80,9 +84,11 @@ public final class LiveLanes {
   }
 
   private boolean isNew(LaneInfo lane) {
-    return lane.topic() == topic.id()
-        && lane.range().overlaps(range)
-        && asked.putIfAbsent(lane.id(), lane) == null;
+    if (lane.topic() != topic.id() || !lane.range().overlaps(range)) {
+      unwanted.add(lane.id());
+      return false;
+    }
+    return asked.putIfAbsent(lane.id(), lane) == null;
   }
 
   /** Empty if it has been retired. */
@@ -127,7 +133,7 @@ public final class LiveLanes {
         .filter(child -> retired.stream().anyMatch(it -> it.range().overlaps(child.lane.range())))
         .filter(this::lacksAParent)
         .flatMap(child -> child.lane.parents().stream())
-        .filter(parent -> !asked.containsKey(parent))
+        .filter(parent -> !asked.containsKey(parent) && !unwanted.contains(parent))
         .distinct()
         .anyMatch(parent -> extentOf(parent).isPresent());
   }

@@ -199,6 +199,8 @@ public final class LiveReader {
       given.raise(lane.id(), Range.ALL, Offsets.FINISHED);
       boolean bySeal = extent.to() == extent.end(); // Or else by a message that is too late.
       note(lane, bySeal ? extent.end() : extent.to() + 1, bySeal);
+    } else if (extent.timeMillis() >= bookmark.query().toMillis()) {
+      given.raise(lane.id(), Range.ALL, Offsets.FINISHED); // Its next message will be too late.
     }
     return true;
   }

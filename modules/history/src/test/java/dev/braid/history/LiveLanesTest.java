@@ -14,6 +14,7 @@ import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Problem;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,17 @@ class LiveLanesTest {
     assertThat(new LiveLanes(admin(view(whole), view(whole)), "pay", Query.ALL).parentsFirst())
         .extracting(LiveLanes.Located::id)
         .containsExactly(2L, 5L);
+  }
+
+  @Test
+  void aParentWithNoWantedPositionMayOutliveTheOther() {
+    Query ofKey = new Query(Optional.of("k"), Optional.empty(), 0, Long.MAX_VALUE);
+    long from = ofKey.range().start();
+    ClusterView view = view(lane(2, 0, from, 0), lane(1, from, END, 0), lane(5, 0, END, 1, 2L, 1L));
+
+    assertThat(new LiveLanes(admin(view, view), "pay", ofKey).parentsFirst())
+        .extracting(LiveLanes.Located::id)
+        .containsExactly(5L);
   }
 
   /** It has no cached view, which may be of any age. */

@@ -99,6 +99,18 @@ class RetiredLaneTest implements Receiver {
             "any messages of other lanes that came and went since the last read");
   }
 
+  @Test
+  void itMissesNothingThatWasSavedAfterItsSpan() {
+    bookmark = new Bookmark(new Query(Optional.empty(), Optional.empty(), 0, 1_000));
+    var idle =
+        new LaneExtent(0, 0, 0, 0, 0, 0, false, List.of(), 2_000, Optional.empty(), List.of());
+
+    read(Map.of(PARENT, idle));
+    read(Map.of(PARENT, parent(50, STAMP)));
+
+    assertThat(missing).isEmpty();
+  }
+
   private void passRetirementAt(long end) {
     read(Map.of(PARENT, parent(end, STAMP)));
     read(Map.of(CHILD, childAfter(end)));
@@ -126,7 +138,8 @@ class RetiredLaneTest implements Receiver {
                       default -> throw new AssertionError(method);
                     });
     bookmark = new Bookmark(bookmark.image());
-    assertThat(LiveReader.read(new LiveLanes(admin, "pay", Query.ALL), bookmark, this)).isTrue();
+    assertThat(LiveReader.read(new LiveLanes(admin, "pay", bookmark.query()), bookmark, this))
+        .isTrue();
   }
 
   /** All its messages have expired. */
