@@ -19,11 +19,11 @@ That breaks H1 and N3, as [bookmark-reports-a-false-loss](bookmark-reports-a-fal
 
 ## Fix
 
-A read finishes a lane whose clock has passed the span's end, as it does one with a later message.
+A read finishes a lane whose clock has passed the span's end, as it does one with a later message. Once it has finished every lane, no later lane is named.
 
 ## Cost
 
-It needs format 5. A lane that is born after one read, and loses messages before the next, is still named, since the cluster no longer has their times.
+It works only after `cluster upgrade`, since format 4 does not tell a lane's clock.
 
 ## Test
 

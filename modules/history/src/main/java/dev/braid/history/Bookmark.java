@@ -156,6 +156,14 @@ public final class Bookmark {
     return given.lowest(lane, Range.ALL) == Offsets.FINISHED;
   }
 
+  /** Whether reads at the cluster have passed the query's last time at every position. */
+  boolean hasPassedItsSpan() {
+    return query.toMillis() != Query.ALL.toMillis()
+        && archive.isEmpty()
+        && !histories.isEmpty()
+        && histories.keySet().stream().allMatch(this::isFinishedWith);
+  }
+
   void noteHistory(LaneHistory history) {
     histories.put(history.lane, history);
   }

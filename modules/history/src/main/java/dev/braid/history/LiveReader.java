@@ -55,7 +55,10 @@ public final class LiveReader {
   private boolean read() {
     List<LiveLanes.Located> all = lanes.parentsFirst();
     boolean isNew = bookmark.bindTo(lanes.clusterId(), lanes.topic().id());
-    if (archive.isPresent() && !awaitAncestors(archive.get())) {
+    if (archive.isEmpty() && bookmark.hasPassedItsSpan()) {
+      lanes.requireHistoryOf(bookmark);
+      return true;
+    } else if (archive.isPresent() && !awaitAncestors(archive.get())) {
       return false;
     } else if (archive.isEmpty()) {
       skipAncestors(isNew);

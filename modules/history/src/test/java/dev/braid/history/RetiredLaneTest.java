@@ -107,6 +107,8 @@ class RetiredLaneTest implements Receiver {
 
     read(Map.of(PARENT, idle));
     read(Map.of(PARENT, parent(50, STAMP)));
+    var between = new LaneExtent.Earlier(3, Range.ALL, 20);
+    read(Map.of(lane(4, 0, Range.ALL.end(), 2, 3L), child(Optional.of(List.of(between)))));
 
     assertThat(missing).isEmpty();
   }
