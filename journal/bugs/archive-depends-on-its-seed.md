@@ -10,6 +10,7 @@ If a copier's only seed dies, the archive goes on with old settings and groups, 
 
 It breaks H6 and H7, and takes one killed node of three. After the kill, the retention is raised from 1 h to 30 d, a group is made, and the ledger is sought to the beginning. Over 35 s later `archive status` says `It is 0.0 s behind, with 1 copier`. Only the copier's log warns.
 The restore ends with 0, and has all 300 messages, also those that were sent half a minute after the changes. But its retention is 1 h, the new group is missing, and the ledger gets 200 of the 300 that it is owed.
+In the control the same node is killed, and the copier has all three as seeds. It showed in 2 of 2 runs on 212b07b6. **It did not show in one run on a5a6928b,** whose copier stops copying, and whose status says 46.5 s behind, with 0 copiers.
 
 ## Cause
 

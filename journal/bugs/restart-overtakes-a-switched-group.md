@@ -10,6 +10,7 @@ Until `cluster upgrade`, a restart just after a planned switch overtakes a group
 
 It breaks H10 and B10, and second-site.md's word that a limit counts from the promotion. West runs this release in format 4, as between steps 4 and 5 of a rolling upgrade. The group has dead letters and `--max-lag 60s`, and the retention is 10 s. It keeps up at East, with one order parked whose messages are 70 s old.
 The switch ends with 0. West saves 100 new messages, and its node is restarted before the workers start. 28 s after the switch the worker is told `fell further behind than its limit`. It gets 0 of the order's 10 messages and 0 of the 100. West has dropped them all, and the 100 are at no other site.
+The control has no restart, and gets all 110. So did a run with the restart after `cluster upgrade`. It showed in 2 of 2 runs on 212b07b6, with one node at each site. The script cannot set up on a5a6928b, whose standby overtakes the group before the switch, which then refuses.
 
 ## Cause
 
