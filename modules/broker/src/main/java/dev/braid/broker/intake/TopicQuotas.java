@@ -127,7 +127,7 @@ final class TopicQuotas {
 
   /** It follows the free space at once. If there is none, the intake says that instead. */
   private long quotaNow(Usage usage) {
-    long free = context.replica().quorumBytes();
+    long free = context.replica().room().quorumBytes();
     long regrowth = usage.trimmed ? Math.min(segmentBytes(), free) : 0;
     long grown = usage.baselineBytes + free / GROWTH_DIVISOR / (usage.siblings + 1) + regrowth;
     return free == 0 || isAlone()
@@ -226,7 +226,9 @@ final class TopicQuotas {
         oldestFirst.get(rank).rank = rank;
       }
       countSiblings();
-      byTopic.values().forEach(usage -> reviewBaseline(usage, context.replica().quorumBytes()));
+      byTopic
+          .values()
+          .forEach(usage -> reviewBaseline(usage, context.replica().room().quorumBytes()));
       heap = smallestHeap();
       mostReplicas = countMostReplicas();
       context.proposals().setMostReplicas(mostReplicas);
@@ -301,7 +303,8 @@ final class TopicQuotas {
   private long quotaOf(Usage usage) {
     TopicSettings settings = usage.topic.settings();
     boolean held = usage.lagMillis > 0 && settings.isExceededBy(usage.lagMillis, usage.storedBytes);
-    long share = (long) ((double) HELD_BYTES_PER_FREE_BYTE * context.replica().quorumBytes());
+    long share =
+        (long) ((double) HELD_BYTES_PER_FREE_BYTE * context.replica().room().quorumBytes());
     return held ? Math.min(settings.quotaBytes(), share) : settings.quotaBytes();
   }
 

@@ -20,6 +20,9 @@ final class Leadership {
    */
   private static final int LEAST_SEGMENT_DIVISOR = 16;
 
+  /** However small the reserve, a log with one full follower still commits in batches. */
+  private static final int LEAST_QUEUE_BYTES = 128 << 10;
+
   private final long segmentBytes;
   private final Raft raft;
   private final Tail tail;
@@ -29,7 +32,7 @@ final class Leadership {
   private long lastIndexAtTick;
   private boolean quorumHasRoom = true;
   private long availableBytes = Long.MAX_VALUE;
-  private long quorumBytes = Long.MAX_VALUE;
+  private VotersRoom room = VotersRoom.UNKNOWN;
 
   /** The least that any voter which is full or behind could borrow in order to catch up. */
   private long borrowableBytes = Long.MAX_VALUE;
@@ -70,16 +73,15 @@ final class Leadership {
     return availableBytes;
   }
 
-  /** The room on the two roomiest disks. If its own fills first, it hands the log over. */
-  long quorumBytes() {
-    return quorumBytes;
+  VotersRoom room() {
+    return room;
   }
 
   /**
    * While a quorum of voters has room, the log takes messages and leaves full followers behind.
    * Otherwise it refuses messages, and full followers use their reserves to commit the rest.
    */
-  void reviewSpace(Members members, DiskSpace own) {
+  void reviewSpace(Members members, DiskSpace own, int replicasPerNode) {
     List<ReplicaId> voters = members.voters();
     Predicate<ReplicaId> isFull = peer -> raft.follower(peer).space().isFull();
     long withRoom =
@@ -97,7 +99,10 @@ final class Leadership {
     int count = ofFollowers.length;
     availableBytes =
         Math.min(own.availableBytes(), count == 0 ? Long.MAX_VALUE : ofFollowers[count - 1]);
-    quorumBytes = Math.max(availableBytes, count < 2 ? 0 : ofFollowers[count - 2]);
+    room =
+        new VotersRoom(
+            Math.max(availableBytes, count < 2 ? 0 : ofFollowers[count - 2]),
+            mostQueuedBytes(voters, replicasPerNode));
     borrowableBytes =
         voters.stream()
             .filter(peer -> enough && (isFull.test(peer) || !followers.inSync().contains(peer)))
@@ -114,6 +119,18 @@ final class Leadership {
         enough && own.reserveBytes() > 0 && !hasAllOthers(followers.inSync(), voters)
             ? new DiskSpace(own.reserveBytes(), own.reserveBytes()).borrowableBytes()
             : Long.MAX_VALUE;
+  }
+
+  /** With as much again in flight, all of a full node's logs then take half of its reserve. */
+  private long mostQueuedBytes(List<ReplicaId> voters, int replicasPerNode) {
+    long bytes =
+        voters.stream()
+            .map(peer -> raft.follower(peer).space())
+            .filter(space -> !space.equals(DiskSpace.UNKNOWN))
+            .mapToLong(it -> it.availableBytes() + it.reserveBytes() / (4L * replicasPerNode))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return Math.max(LEAST_QUEUE_BYTES, bytes);
   }
 
   private static boolean hasAllOthers(List<ReplicaId> followers, List<ReplicaId> voters) {

@@ -251,7 +251,7 @@ final class OpenLog implements RaftOwner {
     }
     if (leadership != null) {
       leadership.tick(applier.members(), owner.wanted(), ownStanding(), isDiskSlow());
-      leadership.reviewSpace(applier.members(), space());
+      leadership.reviewSpace(applier.members(), space(), machine.replicasPerNode());
       closeIfDue();
       onChange();
     }
@@ -308,8 +308,8 @@ final class OpenLog implements RaftOwner {
     return leadership.availableBytes();
   }
 
-  long quorumBytes() {
-    return leadership.quorumBytes();
+  VotersRoom room() {
+    return leadership.room();
   }
 
   boolean quorumHasRoom() {
@@ -390,7 +390,7 @@ final class OpenLog implements RaftOwner {
         && applier.applied().term() == tail.term()
         && tail.durableIndex() >= soleCopyIndex()) {
       leadership = new Leadership(context, raft, tail);
-      leadership.reviewSpace(applier.members(), space());
+      leadership.reviewSpace(applier.members(), space(), machine.replicasPerNode());
       servingTerm = tail.term();
     }
     if (leadership != null && !serving && mayServe() && hasLeave()) {
