@@ -18,4 +18,4 @@ It tests again once the slice is announced.
 
 ## Test
 
-`RareSeedsTest`, seed 91001773, which fails without the fix.
+`EmptyPageTest`. Seed 91001773 first showed it.

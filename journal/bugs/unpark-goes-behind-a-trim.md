@@ -18,4 +18,4 @@ The offset is chosen as the command is proposed, so any later trim is checked ag
 
 ## Test
 
-`RareSeedsTest`, seed 91002816, which fails without the fix.
+`ReleaseTest.aReleaseGoesBackForNothingThatIsTrimmedMeanwhile`. Seed 91002816 first showed it.

@@ -35,6 +35,12 @@ public final class KnownStops {
     return !stopped().isEmpty();
   }
 
+  /** Whether a stopped log waits for a bond's release, so that no other wait of its shows yet. */
+  boolean isAnyBound() {
+    return stopped().stream()
+        .anyMatch(log -> running().stream().anyMatch(it -> bonds.holdsBack(it, log)));
+  }
+
   /** The logs that nobody leads, and in which a replica waits for another. */
   private Set<Integer> stopped() {
     return running().stream()

@@ -200,6 +200,9 @@ public final class Operator {
       knownBugs = Set.of(bug);
       // The seed is counted apart, and goes on so that its safety is still checked.
       world.say("stopped by " + knownBugs);
+      if (stops.isAnyBound()) {
+        world.after(STOPPED_NANOS, () -> stops.match().forEach(this::vouchIfTrue));
+      }
       vouchAndRepeatIfFenced(heldBack, left);
     }
     commands.awaitAnswers();

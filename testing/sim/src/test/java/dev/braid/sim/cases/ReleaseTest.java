@@ -1,6 +1,7 @@
 package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.Call;
@@ -16,6 +17,7 @@ import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimWorker;
+import dev.braid.sim.world.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,6 +168,28 @@ class ReleaseTest {
 
     assertThat(later).allMatch(ledger::hasHandled);
     shop.close();
+  }
+
+  /** The replay gives up on its copies. While its slice is recalled, they are made after all. */
+  @Test
+  void aReleaseGoesBackForNothingThatIsTrimmedMeanwhile() {
+    LaneInfo lane = shop.startingLanes.getFirst();
+    List<Sent> later = parkAtTheQuota(lane);
+    assertThat(release(lane)).isEqualTo(new Result.Done());
+    shop.run(1);
+    long until = shop.world.now() + 15 * SECOND;
+    shop.world.network().tap(frame -> isARecall(frame) ? Math.max(0, until - shop.world.now()) : 0);
+    shop.cluster.await("the replay gives up", () -> shop.marks("group.unparked") > 0);
+    limitDeadLetters(Long.MAX_VALUE);
+    shop.run(30);
+
+    assertThat(later).allMatch(ledger::hasHandled);
+    shop.close();
+  }
+
+  private boolean isARecall(SimNetwork.Frame frame) {
+    return ledger.workers.stream().anyMatch(worker -> worker.machine() == frame.to())
+        && Reply.CODEC.decode(frame.bytes()) instanceof Reply.Revoke;
   }
 
   private List<Sent> releaseAtTheQuota() {
