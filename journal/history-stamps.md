@@ -61,7 +61,7 @@ and the raise of the format.
 
 - Messages from before the raise have no stamp. The old guesses stay for them.
 - An offline read does not compare a bookmark's stamps with the archive's.
-- A lane or a parked sub-key keeps 256 rows, so that a leader that flaps cannot fill the heap. An older offset has no stamp, and is believed.
+- A lane or a parked sub-key keeps 4,000 rows, so that a leader that flaps cannot fill the heap. It then [folds the oldest](bugs/stamp-is-forgotten.md), and refuses whoever holds one of those.
 - A call that began in the lost history is unknown to the new one, and may overlap a call of the same sub-key if it outlasts a lease.
 
 A page costs about 13 more bytes, and so does a report. The effect on speed has not been measured.

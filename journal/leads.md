@@ -5,7 +5,6 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | area | lead |
 | --- | --- |
 | workers | After a rollback, a long call may overlap another if it is in another log, or if the leader has not restarted |
-| stamps | An offset that is over 256 leaders old is believed |
 | producers | An honest replay may be called skipped if its lane's parents have been retired: 20 random lineages did not show it |
 | producers | With three clusters of `record/mix.py` on four cores, two runs ended with named sends that had no answer. In one, 136 sends failed for good as unknown, past a producer window of 20 s |
 | nodes | `MembersCheck` counts a restart only once it has an epoch. A replica that was cut off may serve beside one retired disk, while a second has testified and has yet to take one |
@@ -16,7 +15,7 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | the check | `archives_brief`, `mirrors_brief` and `named` have run only on four busy cores, where they broke promises of time and no others. Writes waited up to 7.3 s after a cold start, and once 5.9 s with no fault, while the machine stalled |
 | rollbacks | An incomplete final copy ends with 70, not 2. Once, a read just after "now has all its messages" lacked 17 copies |
 | full disks | A full log saves its uptime twice a minute. Nine logs would use up the default reserve in four months |
-| bookmarks | Once, a bookmark over 256 leaders old skipped 100 messages after a rollback, with no error. On seed 91402 of `record/mix.py`, a read left one lane out of its expired ranges, though it ended with 1 |
+| bookmarks | On seed 91402 of `record/mix.py`, a read left one lane out of its expired ranges, though it ended with 1 |
 | seeds | On d956c5a0, a write waited 5 s in seed 91003805. It passes on later commits, and was not traced |
 | gateways | A lease of 1.5 s may let no call begin at round trips near that. `kafka-retries-redo-a-burst` missed its 120 s twice on two cores |
 | upgrades | Once in five runs, the format was raised just after a node was killed. A heartbeat is believed for 2 s |

@@ -21,15 +21,16 @@ The script could not set up on a5a6928b, which has the older bug.
 
 ## Fix
 
-A child knows where its ancestors ended. A bookmark that passes a retired lane now keeps that end as a seal. A read stops with `has gone back` if the lane is there with another end, or has been retired again with a later one.
+A child knows where its ancestors ended. A bookmark that passes a retired lane now keeps that end as a seal. A read stops with `has gone back` if the lane is there with another end, or has been retired again with another.
 
-A child from before format 5, or from a repair, knows no such ends. So a read with no `--to` also stops if a lane that it has finished is open.
+A child from before format 5, or from a repair, knows no such ends. The bookmark then takes the lane to have ended where it stopped reading. The first fix kept no end there, and so missed a lane that had been sealed again, and with `--to` an open one.
+A bookmark of a5a6928b has no ends, so a read with no `--to` also stops if a lane that it has finished is open.
 
 ## Cost
 
-No format changes. By reading, a bookmark that was made after a rollback also stops, if a surviving child says that its retired parent had more messages than were left to read.
+No format changes. By reading, a bookmark that was made after a rollback also stops, if a surviving child says that its retired parent had another number of messages than were read.
 
-Where no end was kept, a lane that has been sealed again by the next read still goes unnoticed, and with `--to` so does an open one.
+A lane that is reopened and retired again between two reads [may still go unnoticed](reopened-lane-expires-unreported.md).
 
 ## Test
 

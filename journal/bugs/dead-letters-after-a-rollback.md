@@ -28,7 +28,7 @@ An earlier fix stays for letters of format 4. A replay compares a letter's heade
 
 ## Cost
 
-Format 5. A parked sub-key has a row for each leader that saved its messages, and at most 256.
+Format 5. A parked sub-key has a row for each leader that saved its messages, and [at most 4,000](stamp-is-forgotten.md).
 
 ## Options
 

@@ -24,7 +24,7 @@ A second row with one ID is dropped if the first has all its letters. Otherwise 
 
 ## Cost
 
-It needs format 5, but no new field. A parked sub-key keeps one more stamp for each lane in which it has letters, up to 256.
+It needs format 5, but no new field. A parked sub-key keeps one more stamp for each lane in which it has letters, up to 4,000.
 
 ## Test
 

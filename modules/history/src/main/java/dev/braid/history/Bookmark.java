@@ -152,6 +152,13 @@ public final class Bookmark {
     noteRead(new StampedOffset(lane, end, reached ? own.stamp() : HistoryStamp.UNKNOWN, true));
   }
 
+  /** Nobody knows where it ended. Should it come back with more than was given, that is new. */
+  void noteRetired(long lane) {
+    noteRetired(
+        lane,
+        given.rowsIn(lane, Range.ALL).stream().mapToLong(Offsets.Row::offset).max().orElseThrow());
+  }
+
   boolean isFinishedWith(long lane) {
     return given.lowest(lane, Range.ALL) == Offsets.FINISHED;
   }

@@ -4,6 +4,7 @@ import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Era;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Page;
@@ -214,6 +215,14 @@ public final class LiveLanes {
     return ends;
   }
 
+  /** Retired parents of which some child does not know where they ended. */
+  Stream<Long> retiredWithNoEnd() {
+    return located.values().stream()
+        .filter(it -> it.extent.earlier().isEmpty())
+        .flatMap(it -> it.lane.parents().stream())
+        .filter(this::isAbsent);
+  }
+
   /** No later message will have an earlier time of day. Empty before format 5. */
   public OptionalLong timeMillis() {
     return located.values().stream()
@@ -289,10 +298,10 @@ public final class LiveLanes {
 
   private void requireNoneReopened(Bookmark bookmark) {
     Map<Long, Long> ends = retiredEnds();
-    Stream<Long> grown =
+    Stream<Long> changed =
         bookmark
             .claims()
-            .filter(it -> it.sealed() && it.next() < ends.getOrDefault(it.lane(), 0L))
+            .filter(it -> ends.containsKey(it.lane()) && !it.fits(ends.get(it.lane())))
             .map(StampedOffset::lane);
     // A child may not know its parent's end. But only a seal finishes a read with no last time.
     Stream<Long> open =
@@ -300,15 +309,19 @@ public final class LiveLanes {
             .filter(it -> !it.extent.closed() && query.toMillis() == Query.ALL.toMillis())
             .map(Located::id)
             .filter(bookmark::isFinishedWith);
-    Optional<Long> reopened = Stream.concat(grown, open).findFirst();
+    Optional<Long> reopened = Stream.concat(changed, open).findFirst();
     if (reopened.isPresent()) {
-      throw goneBack(reopened.get(), "more messages");
+      throw goneBack(reopened.get(), "other messages");
     }
   }
 
   private static void require(StampedOffset passed, LaneExtent extent) {
     if (!passed.isIn(extent)) {
-      throw goneBack(passed.lane(), "other messages below offset " + passed.next());
+      var refusal = goneBack(passed.lane(), "other messages below offset " + passed.next());
+      throw HistoryStamps.isFoldedAt(extent.history(), passed.next() - 1)
+          ? new IllegalStateException(
+              "either too many leaders have written since to tell, or " + refusal.getMessage())
+          : refusal;
     }
   }
 

@@ -69,6 +69,7 @@ public final class LiveReader {
       all.forEach(it -> pass(it, it.extent().start()));
     }
     lanes.retiredEnds().forEach(bookmark::noteRetired);
+    lanes.retiredWithNoEnd().forEach(bookmark::noteRetired);
     lanes.absentAncestors().forEach(it -> given.raise(it, Range.ALL, Offsets.FINISHED));
     for (LiveLanes.Located lane : all) {
       LaneExtent extent = lane.extent();

@@ -31,7 +31,11 @@ public record StampedOffset(long lane, long next, long stamp, boolean sealed) {
   }
 
   boolean isIn(LaneExtent extent) {
-    return (sealed ? next == extent.end() : next <= extent.end()) && !contradicts(extent.history());
+    return fits(extent.end()) && !contradicts(extent.history());
+  }
+
+  boolean fits(long end) {
+    return sealed ? next == end : next <= end;
   }
 
   boolean contradicts(List<HistoryStamp> history) {

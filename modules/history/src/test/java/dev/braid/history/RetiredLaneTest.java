@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.Admin;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.HistoryStamp;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
@@ -22,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A bookmark last saw a lane open, and next finds only its child. */
+/** A bookmark last saw a lane open, and next finds only its child, or many leaders later. */
 class RetiredLaneTest implements Receiver {
   private static final LaneInfo PARENT = lane(1, 0, Range.ALL.end(), 0);
   private static final LaneInfo CHILD = lane(2, 0, Range.ALL.end(), 1, 1L);
@@ -57,6 +59,39 @@ class RetiredLaneTest implements Receiver {
   }
 
   @Test
+  void evenIfNoChildKnewItsEnd() {
+    read(Map.of(PARENT, parent(100, STAMP)));
+    read(Map.of(CHILD, child(Optional.empty())));
+
+    assertRefused(Map.of(PARENT, parent(600, STAMP, CHILD), CHILD, child(Optional.empty())));
+  }
+
+  @Test
+  void evenIfTheReadHasALastTimeToo() {
+    bookmark = new Bookmark(new Query(Optional.empty(), Optional.empty(), 0, 1_000));
+    read(Map.of(PARENT, parent(100, STAMP)));
+    read(Map.of(CHILD, child(Optional.empty())));
+
+    assertRefused(Map.of(PARENT, parent(600, STAMP)));
+  }
+
+  @Test
+  void orHasBeenRetiredWithFewerMessagesThanWereRead() {
+    passRetirementAt(1_100);
+
+    assertRefused(Map.of(CHILD, childAfter(600)));
+  }
+
+  @Test
+  void itGoesOnIfOnlyARetirementWithNoKnownEndWasUndone() {
+    read(Map.of(PARENT, parent(100, STAMP)));
+    read(Map.of(CHILD, child(Optional.empty())));
+
+    read(Map.of(PARENT, parent(100, STAMP, CHILD), CHILD, child(Optional.empty())));
+    read(Map.of(CHILD, child(Optional.empty())));
+  }
+
+  @Test
   void orHasAsManyMessagesOfAnotherHistory() {
     passRetirementAt(100);
 
@@ -72,6 +107,18 @@ class RetiredLaneTest implements Receiver {
     read(Map.of(CHILD, childAfter(end)));
 
     assertThat(missing).isEmpty();
+  }
+
+  /** Its child was born at another time, so the lane was sealed twice. */
+  @Test
+  @KnownBug(value = "reopened-lane-expires-unreported", failure = "to raise a throwable")
+  void orHasBeenRetiredWithAsManyOfAnotherHistory() {
+    passRetirementAt(100);
+    var earlier = childAfter(100).earlier();
+
+    assertRefused(
+        Map.of(
+            CHILD, new LaneExtent(0, 0, 0, 0, 5_000, 0, false, List.of(), 0, earlier, List.of())));
   }
 
   @Test
@@ -111,6 +158,32 @@ class RetiredLaneTest implements Receiver {
     read(Map.of(lane(4, 0, Range.ALL.end(), 2, 3L), child(Optional.of(List.of(between)))));
 
     assertThat(missing).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 3_000, 10_000})
+  void itIsRefusedHoweverManyLeadersHaveFollowedARollback(int leaders) {
+    read(Map.of(PARENT, parent(100, STAMP)));
+
+    assertRefused(Map.of(PARENT, after(leaders, STAMP + 1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 3_000})
+  void itGoesOnAfterManyLeadersOfItsOwnHistory(int leaders) {
+    read(Map.of(PARENT, parent(100, STAMP)));
+
+    read(Map.of(PARENT, after(leaders, STAMP)));
+  }
+
+  /** Each leader has added one message to the first 100, and none is wanted. */
+  private static LaneExtent after(int leaders, long firstStamp) {
+    List<HistoryStamp> rows = List.of(new HistoryStamp(0, firstStamp));
+    long end = 100;
+    for (; end < 100 + leaders; end++) {
+      rows = HistoryStamps.with(rows, end, end);
+    }
+    return new LaneExtent(0, end, end, end, 0, 0, false, List.of(), 0, Optional.empty(), rows);
   }
 
   private void passRetirementAt(long end) {

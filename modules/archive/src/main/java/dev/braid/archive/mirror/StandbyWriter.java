@@ -5,6 +5,8 @@ import dev.braid.client.BraidException;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.HistoryStamp;
+import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Page;
@@ -32,6 +34,11 @@ import java.util.stream.Gatherers;
  */
 final class StandbyWriter {
   private static final int COPIES_PER_CALL = 512;
+  private static final int STAMP_BYTES = 20;
+
+  /** So many fit in a request beside the largest message. */
+  private static final int STAMPS_PER_COPY = 32;
+
   private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Set<Problem.Code> MAY_PASS =
@@ -106,7 +113,7 @@ final class StandbyWriter {
     NavigableMap<Long, LaneInfo> lanes = new TreeMap<>();
     standby.view().openLanes(standby.topic().id()).forEach(it -> lanes.put(it.range().start(), it));
     return batch.stream()
-        .flatMap(it -> divide(it, lanes).stream())
+        .flatMap(it -> divide(it, standby.name(), lanes).stream())
         .collect(Collectors.groupingBy(it -> Ids.logOf(it.lane())))
         .values()
         .stream()
@@ -115,11 +122,12 @@ final class StandbyWriter {
   }
 
   /** A lane that gets no message still gets a copy, which raises its watermark. */
-  private List<StandbyWrite.Copy> divide(SlicePages part, NavigableMap<Long, LaneInfo> all) {
+  static List<StandbyWrite.Copy> divide(
+      SlicePages part, String name, NavigableMap<Long, LaneInfo> all) {
     var lanes = all.subMap(all.floorKey(part.range().start()), part.range().end()).values();
     if (!part.range()
         .isTiledBy(lanes.stream().map(it -> it.range().intersect(part.range())).toList())) {
-      throw new IllegalStateException("the lanes of " + standby.name() + " do not cover it");
+      throw new IllegalStateException("the lanes of " + name + " do not cover it");
     }
     NavigableMap<Long, List<Page.Item>> items = new TreeMap<>();
     lanes.forEach(it -> items.put(it.range().start(), new ArrayList<>()));
@@ -130,21 +138,26 @@ final class StandbyWriter {
                 .getValue()
                 .add(it));
     List<StandbyWrite.Copy> copies = new ArrayList<>();
+    List<HistoryStamp> history = part.history();
     for (LaneInfo lane : lanes) {
       List<Page.Item> rest = items.get(lane.range().start());
       for (long from = part.from(); from < part.to(); from = copies.getLast().to()) {
         List<Page.Item> some = Calls.fitting(rest, it -> it.record().length, Limits.LIST_ITEMS);
+        List<HistoryStamp> rows = HistoryStamps.around(history, from, part.to());
+        long most = rows.size() > STAMPS_PER_COPY ? rows.get(STAMPS_PER_COPY).offset() : part.to();
+        some = some.stream().takeWhile(it -> it.offset() < most).toList();
         rest = rest.subList(some.size(), rest.size());
+        long to = rest.isEmpty() ? most : Math.min(most, rest.getFirst().offset());
         copies.add(
             new StandbyWrite.Copy(
                 lane.id(),
                 part.lane(),
                 lane.range().intersect(part.range()),
                 from,
-                rest.isEmpty() ? part.to() : rest.getFirst().offset(),
+                to,
                 some.stream().map(Page.Item::offset).toList(),
                 some.stream().map(it -> ByteSlice.of(it.record())).toList(),
-                part.history()));
+                HistoryStamps.around(rows, from, to)));
       }
     }
     return copies;
@@ -154,7 +167,9 @@ final class StandbyWriter {
       List<StandbyWrite.Copy> ofOneLog, UnaryOperator<List<StandbyWrite.Copy>> guard) {
     try {
       for (var rest = ofOneLog; !rest.isEmpty(); ) {
-        var some = Calls.fitting(rest, StandbyWrite::bytes, COPIES_PER_CALL);
+        var some =
+            Calls.fitting(
+                rest, it -> it.bytes() + it.history().size() * STAMP_BYTES, COPIES_PER_CALL);
         writeInItsFormat(guard.apply(some));
         rest = rest.subList(some.size(), rest.size());
       }

@@ -225,7 +225,7 @@ public final class StandbyIntake {
     boolean sound =
         copy.source() > 0
             && copy.from() >= 0
-            && copy.history().size() <= 2 * HistoryStamps.MOST_ROWS
+            && copy.history().size() <= HistoryStamps.MOST_ROWS
             && copy.from() < copy.to()
             && copy.offsets().size() == copy.records().size()
             && lane.contains(copy.range().start())

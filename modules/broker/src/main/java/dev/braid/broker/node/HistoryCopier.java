@@ -228,9 +228,12 @@ final class HistoryCopier {
    * A replay has its old ID, and may land on its old offset. Only its time and its stamp differ.
    */
   static boolean beginAlike(Lane lane, Page own, Page live) {
+    boolean folded =
+        HistoryStamps.isFoldedAt(lane.history(), live.from())
+            || HistoryStamps.isFoldedAt(live.history(), live.from());
     return firstOf(own).equals(firstOf(live))
         && HistoryStamps.before(lane.history(), live.from() + 1)
-            .filter(it -> HistoryStamps.contradict(live.history(), it))
+            .filter(it -> !folded && HistoryStamps.contradict(live.history(), it))
             .isEmpty();
   }
 

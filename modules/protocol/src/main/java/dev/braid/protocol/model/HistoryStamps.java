@@ -12,8 +12,11 @@ public final class HistoryStamps {
   /** The first that has them. */
   public static final int FORMAT = 5;
 
-  /** A lane forgets who wrote a message once so many later leaders have written to it. */
-  public static final int MOST_ROWS = 256;
+  /** So that a leader that flaps cannot fill the heap. */
+  public static final int MOST_ROWS = 4_000;
+
+  /** At that limit, so many of the oldest become one. */
+  private static final int FOLDED_ROWS = 1_000;
 
   private HistoryStamps() {}
 
@@ -61,7 +64,22 @@ public final class HistoryStamps {
     }
     List<HistoryStamp> next = new ArrayList<>(rows);
     next.add(new HistoryStamp(offset, stamp));
-    return List.copyOf(next.subList(Math.max(0, next.size() - MOST_ROWS), next.size()));
+    return List.copyOf(next.size() > MOST_ROWS ? fold(next) : next);
+  }
+
+  /**
+   * The last leader of the oldest rows had all their messages, so its stamp proves as much for
+   * them. Whoever holds one of their former stamps is then contradicted, and not believed.
+   */
+  private static List<HistoryStamp> fold(List<HistoryStamp> rows) {
+    int last = FOLDED_ROWS - 1;
+    rows.set(last, new HistoryStamp(rows.get(0).offset(), rows.get(last).stamp() | Long.MIN_VALUE));
+    return rows.subList(last, rows.size());
+  }
+
+  /** Whether the message has had another stamp, so that a contradiction proves no rollback. */
+  public static boolean isFoldedAt(List<HistoryStamp> rows, long offset) {
+    return at(rows, offset) < 0;
   }
 
   /** From the back, since most readers are near a lane's end. */
