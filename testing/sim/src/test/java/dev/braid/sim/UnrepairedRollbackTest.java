@@ -7,8 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.Tuning;
 import dev.braid.broker.WrongFolderException;
 import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -24,12 +31,18 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes that are not taken back, and must copy their messages, after two of the controller's three
  * disks have gone back.
  */
 class UnrepairedRollbackTest {
+  private static final String STANDBY = "refunds.standby-00000001";
+  private static final String DRAFT = "refunds.restoring";
+  private static final MessageId COPIED = new MessageId(1, 0);
+  private static final byte[] RECORD = Records.encode(COPIED, Message.of("shop", "", new byte[1]));
+
   private SimCluster cluster = SimCluster.launch(World.scripted(), 3, 1, Tuning.DEFAULT);
   private World world = cluster.world();
   private final List<Throwable> panics = new ArrayList<>();
@@ -178,10 +191,98 @@ class UnrepairedRollbackTest {
     assertThat(cluster.admin().view().topics()).map(it -> it.name()).containsExactly("refunds");
   }
 
-  private Rollback createRefundsOnAnAddedNode() {
+  @Test
+  void aForgottenStandbyGoesToATopicThatNoMirrorTakesForItsOwn() {
+    Rollback rollback = replaceTheThirdNode();
+    cluster.admin().createTopic(STANDBY, 1, TopicSettings.DEFAULT);
+    long lane = cluster.admin().openLanes(STANDBY).getFirst().id();
+    var copy =
+        new StandbyWrite.Copy(lane, 1, Range.ALL, 0, 1, List.of(0L), List.of(ByteSlice.of(RECORD)));
+    world.runFor(SECOND);
+    cluster
+        .admin()
+        .call(new Operation.WriteStandby(lane, STANDBY, List.of(copy)), Result.Written.class);
+
+    assertThat(goBackAndReadBeside(STANDBY, rollback)).containsExactly(COPIED);
+  }
+
+  @Test
+  void soDoesAHalfRestoredTopic() {
+    Rollback rollback = replaceTheThirdNode();
+    cluster.admin().createTopic(DRAFT, 1, TopicSettings.DEFAULT);
+    long lane = cluster.admin().openLanes(DRAFT).getFirst().id();
+    world.runFor(SECOND);
+    cluster
+        .admin()
+        .call(new Operation.ImportRecords(lane, 0, List.of(RECORD)), Result.Messages.class);
+
+    assertThat(goBackAndReadBeside(DRAFT, rollback)).containsExactly(COPIED);
+  }
+
+  @Test
+  void andAFencedOne() {
+    Rollback rollback = createRefundsOnAnAddedNode();
+    var fence = new Operation.SetRole("refunds", idOf("refunds"), TopicRole.FENCED, 1);
+    cluster.admin().call(fence, Result.Done.class);
+
+    assertThat(goBackAndReadBeside(TopicRole.FENCED.nameOf("refunds", 1), rollback))
+        .containsExactlyInAnyOrderElementsOf(sentIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {STANDBY, DRAFT})
+  void andOneThatTheClusterHasNeverOpenedToProducers(String name) {
+    cluster.admin().createTopic(name, 1, TopicSettings.DEFAULT);
+    int id = idOf(name);
+    Rollback rollback = replaceTheThirdNode();
+    Operation opening =
+        name.equals(DRAFT)
+            ? new Operation.FinishRestore("refunds", id)
+            : new Operation.SetRole(name, id, TopicRole.PRIMARY, 1);
+    cluster.admin().call(opening, Result.Done.class);
+    rollback.send("refunds", rollback.ledLogs());
+
+    assertThat(goBackAndReadBeside("refunds", rollback))
+        .containsExactlyInAnyOrderElementsOf(sentIds());
+    assertThat(idsIn(name)).isEmpty();
+  }
+
+  private List<MessageId> goBackAndReadBeside(String topic, Rollback rollback) {
+    int id = idOf(topic);
+    world.runFor(SECOND);
+    rollback.goBack();
+    emptyOnceItSaysSo(cluster.nodes().getLast());
+    world.runFor(10 * SECOND);
+    assertThat(cluster.admin().view().topic(topic)).isEmpty();
+    return idsIn(topic + "." + id);
+  }
+
+  private int idOf(String topic) {
+    return cluster.admin().view().topic(topic).orElseThrow().id();
+  }
+
+  private List<MessageId> idsIn(String topic) {
+    int id = idOf(topic);
+    return cluster.admin().view().lanes().stream()
+        .filter(it -> it.topic() == id)
+        .flatMap(it -> cluster.admin().read(it.id()).stream())
+        .map(it -> it.id())
+        .toList();
+  }
+
+  private List<MessageId> sentIds() {
+    return cluster.history().sends().stream().map(Sent::id).toList();
+  }
+
+  private Rollback replaceTheThirdNode() {
     Rollback rollback = new Rollback(cluster);
     cluster.addNode().machine().onPanic(panics::add);
     drain(3);
+    return rollback;
+  }
+
+  private Rollback createRefundsOnAnAddedNode() {
+    Rollback rollback = replaceTheThirdNode();
     cluster.admin().createTopic("refunds", 3, TopicSettings.DEFAULT);
     rollback.send("refunds", rollback.ledLogs());
     return rollback;

@@ -10,8 +10,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The topics of a refused node that its cluster never knew. Each is copied into a successor: a new
- * topic of its name, or of {@code NAME.ID} if one with other lanes or another owner has that.
+ * The topics of a refused node that its cluster never knew, or knows in another role. Each is
+ * copied into a successor: a new topic of its name, or of {@code NAME.ID} if one with other lanes
+ * or another owner has that.
  */
 final class ForgottenTopics {
   private final List<TopicInfo> topics;
@@ -19,15 +20,32 @@ final class ForgottenTopics {
   ForgottenTopics(ClusterMetadata own, ClusterMetadata cluster) {
     topics =
         own.topics().stream()
-            .filter(it -> it.role() == TopicRole.PRIMARY && !it.isBeingRestored())
             .filter(
                 it ->
                     it.id() > cluster.lastId()
+                        || (hasAnotherRoleIn(cluster, it) && !cluster.hasPassed(own.point()))
                         || own.lastChanges()
                             .creationOf(it.id())
                             .map(at -> !cluster.knows(at))
                             .orElseGet(() -> neverNumberedItsLanes(cluster, own, it.id())))
             .toList();
+  }
+
+  /** Producers wrote to it here, and only one history has since opened it or fenced it. */
+  private static boolean hasAnotherRoleIn(ClusterMetadata cluster, TopicInfo own) {
+    return !isCopy(own)
+        && cluster
+            .topic(own.id())
+            .filter(it -> !it.name().equals(own.name()) && isNamedFor(it, own.ownName()))
+            .isPresent();
+  }
+
+  private static boolean isCopy(TopicInfo topic) {
+    return topic.role() == TopicRole.STANDBY || topic.isBeingRestored();
+  }
+
+  private static boolean isNamedFor(TopicInfo topic, String name) {
+    return topic.ownName().equals(name) || topic.name().equals(name + TopicInfo.RESTORING);
   }
 
   /**
@@ -64,7 +82,7 @@ final class ForgottenTopics {
         .filter(it -> it.id() == id)
         .flatMap(
             lost ->
-                namesFor(lost)
+                namesFor(lost, cluster)
                     .flatMap(name -> cluster.topic(name).stream())
                     .filter(
                         it ->
@@ -80,14 +98,21 @@ final class ForgottenTopics {
         .filter(it -> successorOf(it.id(), cluster).isEmpty())
         .flatMap(
             it ->
-                namesFor(it)
+                namesFor(it, cluster)
                     .filter(name -> cluster.topic(name).isEmpty())
                     .limit(1)
                     .map(it::withName))
         .toList();
   }
 
-  private static Stream<String> namesFor(TopicInfo lost) {
-    return Stream.of(lost.name(), lost.name() + "." + lost.id());
+  /** No mirror or restore may take a successor for its own, or find its name taken by one. */
+  private static Stream<String> namesFor(TopicInfo lost, ClusterMetadata cluster) {
+    String beside = lost.name() + "." + lost.id();
+    boolean isOrdinary =
+        lost.role() == TopicRole.PRIMARY
+            && !lost.isBeingRestored()
+            && cluster.topics().stream()
+                .noneMatch(it -> isNamedFor(it, lost.name()) && !it.name().equals(lost.name()));
+    return isOrdinary ? Stream.of(lost.name(), beside) : Stream.of(beside);
   }
 }
