@@ -37,4 +37,4 @@ By reading, a worker then starts again from its group's offset, a mirror ends wi
 
 ## Test
 
-`HistoryStampsTest`, `RetiredLaneTest`, `StandbyWriterTest`, and [its script](../../testing/repro/suspects/stamp-is-forgotten). No cluster has been run through a fold.
+`HistoryStampsTest`, `RetiredLaneTest`, `StandbyWriterTest`, and [its script](../../testing/repro/suspects/stamp-is-forgotten), whose read now ends with `has gone back`. No cluster has been run through a fold.

@@ -2,9 +2,13 @@ import dev.braid.client.*;
 import dev.braid.protocol.model.*;
 import java.util.concurrent.*;
 
-/** Sends one message as the guide's PatientSender does, and prints each answer. Arguments: SEEDS TOPIC */
+/**
+ * Sends one message as the guide's PatientSender does, and prints each answer. Arguments: SEEDS
+ * TOPIC
+ */
 public class Patient {
-  static CompletableFuture<MessageId> untilSaved(Producer producer, CompletableFuture<MessageId> sent) {
+  static CompletableFuture<MessageId> untilSaved(
+      Producer producer, CompletableFuture<MessageId> sent) {
     return sent.exceptionallyCompose(
         failure -> {
           System.out.println(failure);
