@@ -25,6 +25,7 @@ That is the likelier case, so the rule is left as it is. [A pledge](../pledges.m
 A second model found a gap in that argument: X can also say what it has acknowledged, if it outlives L, as it does in the test. X could bind itself never to work with L, and leave its term and last entry with T. Y could then count as intact if it had that entry.
 That pledge was [added to the Spin model](../trials/old-disks-pledge.patch), which held in all 5,281,641 states. In some of them Y joins on it.
 But the model makes the pledge, and Y's use of it, one step each. It has no release from the bond, no change of voters, none of the existing pledges, and only true vouches.
+Spin also found no harm when Y was not required to have X's last entry. So the search does not test that rule, and is weak evidence.
 It was not built in the product. It needs a stored format and a release, or X could never work with L again, and a mistake there would turn this stop into a silent loss. It does nothing if X fails with L, and there the argument holds.
 
 So the bug is given up because the trial failed, and not because every fix is impossible. The log refuses to serve, and no disk loses a message.
