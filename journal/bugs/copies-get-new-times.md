@@ -30,4 +30,4 @@ Such a read ends with 1 even if it missed nothing. A read with `--to` makes one 
 
 ## Test
 
-`CopiedTopicIT.noReadClaimsASpanThatEndsBeforeACopy`, and `CopyTimesTest` for checkpoints. `testing/repro/suspects/copies-get-new-times` showed it on real processes.
+`CopiedTopicIT`, and `CopyTimesTest` for checkpoints. `testing/repro/suspects/copies-get-new-times` showed it on real processes.

@@ -15,7 +15,7 @@ A restore and a switch left out a group called `archive-20270108`. At the new si
 ## Fix
 
 A copier's group is also relaxed and has no dead letters, and an archive's has its topic of receipts. That leaves a relaxed `mirror-` with eight hex digits, which a worker now refuses to ask for.
-One that exists, or that `Admin.ensureGroup` makes, cannot be told from a mirror's. A switch names each that it leaves behind.
+One that exists is [told by its workers](switch-leaves-a-group-named-like-a-mirror.md).
 
 ## Cost
 

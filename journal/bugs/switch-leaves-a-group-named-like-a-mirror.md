@@ -1,6 +1,6 @@
 # switch-leaves-a-group-named-like-a-mirror
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -17,14 +17,17 @@ In the control the group is called `mirror-ledger`. It showed in 2 of 2 runs on 
 
 ## Fix
 
-In part. `Admin.ensureGroup` now refuses the name, as a worker does, so only an older client can make such a group.
+`Admin.ensureGroup` refuses the name, as a worker does, so only an older client can make such a group.
 
-A group that exists was made by the same request as another standby's mirror, and is stored alike, so nothing tells them apart. To copy both would leave a group with no worker at the new site, which would hold its retention for good.
+One that exists is stored just as a mirror's is. But a mirror's copiers give their name as they join, in every release. So a standby and an archive now leave such a group out only on that proof, and otherwise copy it as any other. A mirror knows its own group, and remembers the proof of another's while it runs. A switch and a restore name each group that they copied in doubt.
+
+To refuse instead would stop a restore in a disaster, and a forced promotion cannot ask the source at all.
 
 ## Cost
 
-That name is refused. `Admin` has one more method, for mirrors.
+That name is refused. A stopped mirror's group may be copied, and then holds the new topic's retention until it is deleted, as it held the old one's. It shows there as a mirror that is behind.
+While a topic has a group in doubt, each copier of a mirror asks every node of the source for its report in each round. `Admin` has two more methods. Older copiers still leave the group out.
 
 ## Test
 
-`TrackerIT.noNewGroupPassesForAMirrors`, and the marked `anOlderGroupThatIsNamedLikeAMirrorsIsFollowed`.
+`CopiedTopicIT`; and in `TrackerIT`, `noNewGroupPassesForAMirrors`, `anOlderGroupThatIsNamedLikeAMirrorsIsFollowed` and `anotherMirrorsGroupIsFollowedOnlyUntilItsCopierIsSeen`.

@@ -81,7 +81,12 @@ public interface Admin extends AutoCloseable {
   void ensureGroup(String topic, String group, GroupSettings settings);
 
   /** The same for a mirror's copiers, whose relaxed group has a name that no other may have. */
-  void ensureCopiers(String topic, String group);
+  default void ensureCopiers(String topic, String group) {
+    ensureRelaxed(topic, group, GroupSettings.BEGINNING);
+  }
+
+  /** The same for a relaxed group of any name, as a restore needs. */
+  void ensureRelaxed(String topic, String group, long startMillis);
 
   /** Makes a group read again, or skip, from a start as in {@link GroupSettings}. */
   void seekGroup(String topic, String group, long startMillis);

@@ -152,14 +152,13 @@ final class BlockingAdmin implements Admin {
       throw new IllegalArgumentException(
           "a relaxed group called "
               + group
-              + " would be taken for a mirror's, and left out of a switch or a restore: choose"
-              + " another name");
+              + " would be taken for a mirror's: choose another name");
     }
   }
 
   @Override
-  public void ensureCopiers(String topic, String group) {
-    GroupSettings relaxed = GroupSettings.DEFAULT.withStrict(false);
+  public void ensureRelaxed(String topic, String group, long startMillis) {
+    GroupSettings relaxed = new GroupSettings(startMillis, false);
     call(new Operation.EnsureGroup(topic, group, relaxed), Result.Done.class);
   }
 

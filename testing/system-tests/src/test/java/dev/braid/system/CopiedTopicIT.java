@@ -21,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 @Timeout(600)
 class CopiedTopicIT {
+  private static final String LOOKALIKE = "mirror-20270109";
+
   @RegisterExtension final TestCluster east = new TestCluster();
   @RegisterExtension final TestCluster west = new TestCluster();
   @TempDir Path folder;
@@ -36,6 +38,7 @@ class CopiedTopicIT {
     west.start(1, Map.of());
     sites = " --timeout 60s --from %s --to %s".formatted(east.seeds(), west.seeds());
     east.admin.createTopic("pay", 1, TopicSettings.DEFAULT.withSplitting(false));
+    east.admin.ensureCopiers("pay", LOOKALIKE); // The request of an older worker.
     startCopier("mirror run pay" + sites, "mirroring pay");
     startCopier("archive run pay --archive east" + at(east), "archiving pay");
   }
@@ -46,7 +49,7 @@ class CopiedTopicIT {
   }
 
   @Test
-  void noReadClaimsASpanThatEndsBeforeACopy() throws IOException {
+  void noReadClaimsASpanThatEndsBeforeACopyAndNoGroupIsLeftOut() throws IOException {
     release.succeed("produce pay --key shop" + at(east), "copied\n");
     String first = awaitTimes("pay --offline --archive east", 1).getFirst();
     String end = Instant.parse(first).plusMillis(1).toString();
@@ -63,6 +66,11 @@ class CopiedTopicIT {
       Release.Ended whole = release.succeed("read " + place + " --json --to " + times.get(1), "");
       assertThat(ReadIT.field(whole, "value")).containsExactly("copied");
       assertThat(whole.err()).contains("\"gaps\":false");
+    }
+    for (String topic : List.of("back", "pay")) {
+      String consume = "consume " + topic + " --json --count 1 --group " + LOOKALIKE + at(west);
+      assertThat(west.snapshot().group(topic, LOOKALIKE).settings().strict()).isFalse();
+      assertThat(ReadIT.field(release.succeed(consume, ""), "value")).containsExactly("copied");
     }
   }
 

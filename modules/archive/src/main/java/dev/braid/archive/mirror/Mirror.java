@@ -23,7 +23,7 @@ public final class Mirror {
   private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
   private static final Copier.Options COPIER =
       new Copier.Options(
-          "braid mirror, process " + ProcessHandle.current().pid(), Duration.ofMillis(100), 1);
+          CopyKind.MIRRORS_COPIER + ProcessHandle.current().pid(), Duration.ofMillis(100), 1);
   private static final long ROUND_MILLIS = 500;
 
   private Mirror() {}

@@ -12,12 +12,32 @@ import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Problem;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
-/** A topic at one site, as of one view of its cluster. */
-record SiteTopic(Admin admin, ClusterView view, TopicInfo topic) {
+/**
+ * A topic at one site, as of one view of its cluster.
+ *
+ * @param lookalikes the groups that are like a mirror's, and are treated as any other
+ */
+record SiteTopic(Admin admin, ClusterView view, TopicInfo topic, Set<Integer> lookalikes) {
   static final int CONCURRENT_LOGS = 64;
+
+  SiteTopic(Admin admin, ClusterView view, TopicInfo topic) {
+    this(admin, view, topic, Set.of());
+  }
+
+  SiteTopic withLookalikes(Set<Integer> groups) {
+    return new SiteTopic(admin, view, topic, groups);
+  }
+
+  /** Those that are like a mirror's, whether or not they are one. */
+  List<GroupInfo> likeMirrors() {
+    return view.groups().stream()
+        .filter(it -> it.topic() == topic.id() && CopyKind.mayBeAMirrors(it, view))
+        .toList();
+  }
 
   /** By a new view, under whatever name it now has. */
   SiteTopic refreshed() {
@@ -25,7 +45,7 @@ record SiteTopic(Admin admin, ClusterView view, TopicInfo topic) {
     return now.topics().stream()
         .filter(it -> it.id() == topic.id() && now.clusterId() == view.clusterId())
         .findAny()
-        .map(it -> new SiteTopic(admin, now, it))
+        .map(it -> new SiteTopic(admin, now, it, lookalikes))
         .orElseThrow(this::gone);
   }
 
@@ -78,7 +98,8 @@ record SiteTopic(Admin admin, ClusterView view, TopicInfo topic) {
   /** All but those of archives and mirrors, which belong to one site. */
   List<GroupInfo> groups() {
     return view.groups().stream()
-        .filter(it -> it.topic() == topic.id() && CopyKind.of(it, view).isEmpty())
+        .filter(it -> it.topic() == topic.id())
+        .filter(it -> CopyKind.of(it, view).isEmpty() || lookalikes.contains(it.id()))
         .toList();
   }
 }

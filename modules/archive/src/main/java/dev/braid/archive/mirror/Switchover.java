@@ -90,9 +90,13 @@ public final class Switchover {
         "The switch is done, but delete the groups of " + source.name(),
         // Or a worker that was frozen, and wakes, would handle what the other site does.
         () -> source.groups().forEach(it -> source.admin().deleteGroup(source.name(), it.name())));
-    source.copiers(CopyKind.MIRROR).stream()
-        .filter(it -> it.id() != copiers.id())
-        .forEach(it -> LOG.warn("group {} stays at the old site, as another mirror's", it.name()));
+    for (GroupInfo group : source.likeMirrors()) {
+      if (source.lookalikes().contains(group.id())) {
+        LOG.warn("{}", CopyKind.doubtAbout(group.name()));
+      } else if (group.id() != copiers.id()) {
+        LOG.warn("group {} stays at the old site, as another mirror's", group.name());
+      }
+    }
     return pause;
   }
 
@@ -166,6 +170,7 @@ public final class Switchover {
 
   private void follow() {
     await(() -> Optional.of("a log does not answer").filter(_ -> !tracker.follow(true)));
+    source = source.withLookalikes(tracker.lookalikes());
   }
 
   /**

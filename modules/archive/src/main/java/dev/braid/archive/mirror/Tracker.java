@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -41,6 +42,7 @@ final class Tracker {
   private final OwedSearch search;
   private final Retained retained;
   private final GroupInfo copiers;
+  private final Lookalikes lookalikes;
   private final LongSupplier nanos;
   private SiteTopic source;
   private SiteTopic standby;
@@ -70,6 +72,7 @@ final class Tracker {
   Tracker(Pairing pairing, LongSupplier nanos, Runnable beforeSearchRead) {
     this.nanos = nanos;
     copiers = pairing.copiers();
+    lookalikes = new Lookalikes(copiers);
     source = pairing.source();
     standby = pairing.standby();
     search = new OwedSearch(source.admin(), standby.admin(), beforeSearchRead);
@@ -87,6 +90,8 @@ final class Tracker {
     samples.add(copies);
     Survey first = Survey.of(source);
     source = source.refreshed();
+    source = source.withLookalikes(lookalikes.at(source, standby));
+    standby = standby.withLookalikes(Lookalikes.allAt(standby));
     RollbackCheck.requireNoneShown(copies, first);
     if (copies.silent().isEmpty()
         && copies.lanes().values().stream().allMatch(LaneState::isStandby)) {
@@ -124,6 +129,11 @@ final class Tracker {
         && copies.silent().isEmpty()
         && first.silent().isEmpty()
         && lanes.size() == copies.lanes().size();
+  }
+
+  /** Those of the source that its last round followed. */
+  Set<Integer> lookalikes() {
+    return source.lookalikes();
   }
 
   private Optional<GroupInfo> followerOf(GroupInfo group) {

@@ -79,8 +79,11 @@ public final class Restore {
       importer.flush();
       if (pass < plan.groups().size()) {
         TopicState.Group group = plan.groups().get(pass);
-        admin.ensureGroup(
-            draft, group.name(), new GroupSettings(GroupSettings.END, group.strict()));
+        if (group.strict()) {
+          admin.ensureGroup(draft, group.name(), new GroupSettings(GroupSettings.END, true));
+        } else {
+          admin.ensureRelaxed(draft, group.name(), GroupSettings.END);
+        }
       }
     }
     for (TopicState.Group group : plan.groups()) {

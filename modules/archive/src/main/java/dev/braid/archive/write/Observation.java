@@ -38,7 +38,20 @@ final class Observation {
   private final Set<Long> listed;
   private final long beganNanos;
 
+  /** The groups that are proved to be mirrors'. */
+  private final Set<Integer> mirrors;
+
   Observation(long beganNanos, ClusterView view, TopicInfo topic, List<NodeReport.OfLane> lanes) {
+    this(beganNanos, view, topic, lanes, Set.of());
+  }
+
+  private Observation(
+      long beganNanos,
+      ClusterView view,
+      TopicInfo topic,
+      List<NodeReport.OfLane> lanes,
+      Set<Integer> mirrors) {
+    this.mirrors = mirrors;
     this.beganNanos = beganNanos;
     this.view = view;
     this.topic = topic;
@@ -81,7 +94,8 @@ final class Observation {
         reports.stream()
             .flatMap(it -> it.lanes().stream())
             .filter(it -> it.topic() == topic.id())
-            .toList());
+            .toList(),
+        CopyKind.withMirrorsCopiers(reports));
   }
 
   boolean beganAfter(long nanos) {
@@ -131,6 +145,7 @@ final class Observation {
     expired.retain(kept);
     List<TopicState.Group> groups =
         groups()
+            .filter(it -> !isFenced || !wasAMirrors(it, before))
             .map(
                 it ->
                     update(
@@ -245,9 +260,19 @@ final class Observation {
         || !cursorsOf(group).stream().allMatch(it -> unfinished.containsAll(it.waitingFor()));
   }
 
+  /** A mirror's copiers end after the fence, so the last state is the only proof. */
+  private boolean wasAMirrors(GroupInfo group, TopicState before) {
+    return CopyKind.mayBeAMirrors(group, view)
+        && before.groups().stream().noneMatch(it -> it.name().equals(group.name()));
+  }
+
   private Stream<GroupInfo> groups() {
     return view.groups().stream()
-        .filter(it -> it.topic() == topic.id() && CopyKind.of(it, view).isEmpty());
+        .filter(it -> it.topic() == topic.id())
+        .filter(
+            it ->
+                CopyKind.of(it, view).isEmpty()
+                    || (CopyKind.mayBeAMirrors(it, view) && !mirrors.contains(it.id())));
   }
 
   private List<NodeReport.OfCursor> cursorsOf(GroupInfo group) {

@@ -5,6 +5,7 @@ import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.TopicState;
 import dev.braid.archive.restore.Restore;
 import dev.braid.archive.restore.Scope;
+import dev.braid.history.CopyKind;
 import dev.braid.protocol.port.Clock;
 import dev.braid.view.Units;
 import java.time.Instant;
@@ -86,6 +87,9 @@ final class ArchiveRestoreCommand implements Runnable {
         cluster.warn("group " + group.name() + " is left out, since retention had overtaken it");
       } else {
         groups.add(group.name());
+        if (!group.strict() && CopyKind.of(group.name()).equals(Optional.of(CopyKind.MIRROR))) {
+          cluster.warn(CopyKind.doubtAbout(group.name()));
+        }
       }
     }
     return new Restored(

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
+import dev.braid.client.Copier;
 import dev.braid.client.Producer;
+import dev.braid.history.CopyKind;
 import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneState;
@@ -197,11 +199,29 @@ class TrackerIT {
   }
 
   @Test
-  @KnownBug(value = "switch-leaves-a-group-named-like-a-mirror", failure = "it was empty")
   void anOlderGroupThatIsNamedLikeAMirrorsIsFollowed() {
     east.admin().ensureCopiers("pay", "mirror-20270108"); // The request of an older worker.
     new Tracker(pairing).follow(false);
     assertThat(pairing.standby().refreshed().group("mirror-20270108")).isPresent();
+  }
+
+  @Test
+  void anotherMirrorsGroupIsFollowedOnlyUntilItsCopierIsSeen() {
+    String other = CopyKind.MIRROR.groupOf(1);
+    east.admin().ensureCopiers("pay", other);
+    Tracker tracker = new Tracker(pairing);
+    tracker.follow(false);
+    assertThat(pairing.standby().refreshed().group(other)).isPresent();
+
+    var options = new Copier.Options(CopyKind.MIRRORS_COPIER + 1, Duration.ofMillis(100), 1);
+    Copier copier = east.copier("pay", other, options, _ -> () -> {});
+    while (pairing.standby().refreshed().group(other).isPresent()) {
+      tracker.follow(false);
+      LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+    }
+    copier.close();
+    tracker.follow(false);
+    assertThat(west.cluster().groups()).isEmpty();
   }
 
   @Test
