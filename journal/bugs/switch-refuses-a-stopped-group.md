@@ -1,6 +1,6 @@
 # switch-refuses-a-stopped-group
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester (a model)
 
@@ -17,8 +17,14 @@ In the control the group is older than the mirror, and the switch succeeds. It s
 
 ## Fix
 
-None was tried. The check could look for the oldest owed message of each range at the standby, including its retired lanes. It cannot simply go: under an older copier, it is all that prevents a skip.
+Times now only say which messages are in doubt: those that the group is owed, and that are as old as something which the standby has dropped from their own range. The switch reads those at the source, and looks for each at the standby. It refuses only if one is missing, and no longer advises a seek.
+
+The oldest owed message would not do as proof, since slices are copied apart, so the standby may have another order. Nor can the check go: under an older copier, it is all that prevents a skip.
+
+## Cost
+
+Those reads come before the fence, and count against `--wait`. Messages are compared by their producer, counter and checksum.
 
 ## Test
 
-`TrackerIT.aSwitchDoesNotWaitForAGroupWhoseMessagesTheStandbyHas`, which is marked.
+`TrackerIT.aSwitchDoesNotWaitForAGroupWhoseMessagesTheStandbyHas`. `MirrorGapsIT.aSwitchWaitsForAGroupThatIsOwedWhatTheStandbyHasDropped` shows that a true refusal stays.

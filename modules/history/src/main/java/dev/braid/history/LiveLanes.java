@@ -271,12 +271,15 @@ public final class LiveLanes {
 
   /** The time of day up to which retention may have dropped wanted messages; or 0. */
   public long droppedMillis() {
-    long millis = 0;
-    for (Located each : located.values()) {
-      millis = Math.max(millis, each.extent.start() > 0 ? each.extent.droppedMillis() : 0);
-      millis = Math.max(millis, lacksAParent(each) ? each.extent.bornMillis() : 0);
-    }
+    long millis = located.values().stream().mapToLong(this::droppedMillis).max().orElse(0);
     return millis < query.fromMillis() ? 0 : millis;
+  }
+
+  /** The same of one lane and its retired parents, whatever the query's times. */
+  public long droppedMillis(Located lane) {
+    return Math.max(
+        lane.extent.start() > 0 ? lane.extent.droppedMillis() : 0,
+        lacksAParent(lane) ? lane.extent.bornMillis() : 0);
   }
 
   /** Throws if a lane has lost any of what the bookmark has passed, or has gone on past its end. */

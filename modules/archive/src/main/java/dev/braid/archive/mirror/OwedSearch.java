@@ -7,6 +7,8 @@ import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.wire.Problem;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -42,6 +44,45 @@ record OwedSearch(Admin source, Admin standby, Runnable beforeRead) {
               return true;
             });
     return inPlace.get() ? next : firstIn(standby, within, owedOf(doubt, true));
+  }
+
+  /** Whether each message of a span of the source is in one of these spans of the standby. */
+  boolean findsAll(Span wanted, List<Span> kept) {
+    LongStream.Builder digests = LongStream.builder();
+    anyIn(
+        source,
+        wanted,
+        digest -> {
+          digests.add(digest);
+          return false;
+        });
+    long[] sorted = digests.build().sorted().distinct().toArray();
+    BitSet missing = new BitSet();
+    missing.set(0, sorted.length);
+    LongPredicate isLast =
+        digest -> {
+          int at = Arrays.binarySearch(sorted, digest);
+          if (at >= 0) {
+            missing.clear(at);
+          }
+          return missing.isEmpty();
+        };
+    return missing.isEmpty()
+        || kept.stream()
+            .filter(it -> it.range().overlaps(wanted.range()))
+            .map(
+                it -> new Span(it.lane(), it.range().intersect(wanted.range()), it.from(), it.to()))
+            .anyMatch(it -> anyIn(standby, it, isLast));
+  }
+
+  private boolean anyIn(Admin site, Span span, LongPredicate test) {
+    for (long from = span.from(); from < span.to(); from += MOST_OFFSETS) {
+      long to = Math.min(span.to(), from + MOST_OFFSETS);
+      if (firstIn(site, new Span(span.lane(), span.range(), from, to), test) < to) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Knows all the owed messages, or only the first of each span. */

@@ -133,16 +133,8 @@ public final class Switchover {
     }
     searchingSince = OptionalLong.of(System.nanoTime());
     follow();
+    await(this::expiredAtTheStandby);
     searchingSince = OptionalLong.empty();
-    await(
-        () ->
-            Expired.owedAt(source.refreshed(), standby, copiers)
-                .map(
-                    it ->
-                        "group "
-                            + it.name()
-                            + " is owed messages that may have expired at the standby: let it catch"
-                            + " up, or seek it"));
     List<Span> messages = messagesNow();
     await(() -> unarchivedOf(messages));
     await(
@@ -152,6 +144,17 @@ public final class Switchover {
           return Optional.of("the mirror, or a group with workers, is too far behind")
               .filter(_ -> System.nanoTime() - start > CATCH_UP.toNanos());
         });
+  }
+
+  private Optional<String> expiredAtTheStandby() {
+    searchingSince = OptionalLong.of(System.nanoTime());
+    return Expired.owedAt(source.refreshed(), standby, copiers, this::requireTimeToSearch)
+        .map(
+            it ->
+                "group "
+                    + it.name()
+                    + " is owed messages that may have expired at the standby: let it catch up, or"
+                    + " replace the standby");
   }
 
   private void requireTimeToSearch() {

@@ -8,7 +8,7 @@ import dev.braid.client.Braid;
 import dev.braid.client.Copier;
 import dev.braid.client.Producer;
 import dev.braid.history.CopyKind;
-import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneState;
 import dev.braid.protocol.model.Message;
@@ -225,7 +225,6 @@ class TrackerIT {
   }
 
   @Test
-  @KnownBug(value = "switch-refuses-a-stopped-group", failure = "Expecting an empty Optional")
   void aSwitchDoesNotWaitForAGroupWhoseMessagesTheStandbyHas() {
     send();
     Runnable late = prepare(0);
@@ -242,10 +241,15 @@ class TrackerIT {
       tracker.follow(false);
       LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
     }
+    assertThat(owedWhatTheStandbyLacks()).isPresent();
     prepare(1).run();
 
-    assertThat(Expired.owedAt(pairing.source().refreshed(), pairing.standby(), pairing.copiers()))
-        .isEmpty();
+    assertThat(owedWhatTheStandbyLacks()).isEmpty();
+  }
+
+  private Optional<GroupInfo> owedWhatTheStandbyLacks() {
+    return Expired.owedAt(
+        pairing.source().refreshed(), pairing.standby(), pairing.copiers(), () -> {});
   }
 
   private Runnable prepare(long offset) {
