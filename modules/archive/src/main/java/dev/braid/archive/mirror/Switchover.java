@@ -123,7 +123,10 @@ public final class Switchover {
   private void rehearse() {
     for (GroupInfo group : source.groups()) {
       if (!group.isOvertaken()
-          && standby.group(group.name()).filter(GroupInfo::isOvertaken).isPresent()) {
+          && standby
+              .group(group.name())
+              .filter(it -> it.isOvertaken() && it.followed() == group.id())
+              .isPresent()) {
         throw new IllegalStateException(
             "group "
                 + group.name()

@@ -165,6 +165,20 @@ class TrackerIT {
 
   @Test
   void aGroupThatTheSourceOvertakesNeverHasAnotherLimit() {
+    overtakeAudit();
+    assertThat(west.cluster().groups().getFirst().hold()).isEqualTo(new RetentionHold(1_000, true));
+  }
+
+  @Test
+  void aSwitchDoesNotBlameTheStandbyForAGroupThatHasSinceBeenSought() {
+    overtakeAudit();
+    east.admin().seekGroup("pay", "audit", GroupSettings.END);
+
+    assertThatThrownBy(() -> Switchover.run(east.admin(), west, "pay", Duration.ofSeconds(1)))
+        .hasMessageNotContaining("replace the standby"); // It only lacks a copier.
+  }
+
+  private void overtakeAudit() {
     east.admin().ensureGroup("pay", "audit", GroupSettings.DEFAULT);
     east.admin().limitGroup("pay", "audit", Optional.of(Duration.ofSeconds(1)));
     Tracker tracker = new Tracker(pairing);
@@ -176,7 +190,6 @@ class TrackerIT {
     }
 
     tracker.follow(false);
-    assertThat(west.cluster().groups().getFirst().hold()).isEqualTo(new RetentionHold(1_000, true));
   }
 
   @Test
