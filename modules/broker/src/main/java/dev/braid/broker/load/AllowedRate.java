@@ -11,7 +11,7 @@ final class AllowedRate {
   static final double LOWEST = 4;
 
   /** From this up, a batch waits no longer than a send lingers anyway. */
-  private static final double HARMLESS = 400;
+  static final double HARMLESS = 400;
 
   private static final int BATCH_SENDS = 8;
 
@@ -34,6 +34,9 @@ final class AllowedRate {
 
   /** About what a producer would send, with no limit. */
   private double offered;
+
+  /** Until then, it is meant only to make producers batch. */
+  private boolean wasDecreased;
 
   /** It starts high, since the first queue may have been chance, while a sale is still growing. */
   private double leastIncrease = MOST_INCREASE;
@@ -74,6 +77,13 @@ final class AllowedRate {
     offered = Math.max(offered, perSecond);
   }
 
+  /** A backlog under a limit that was to leave none shows that the offer was misjudged. */
+  void undoLongBatches() {
+    if (!wasDecreased) {
+      perSecond = Math.max(perSecond, HARMLESS);
+    }
+  }
+
   long effectNanos() {
     long nanos = (long) (EFFECT_SENDS * Clock.SECOND / perSecond);
     return Math.clamp(nanos, SOONEST_EFFECT_NANOS, LATEST_EFFECT_NANOS);
@@ -91,6 +101,7 @@ final class AllowedRate {
   }
 
   void decrease(double steps) {
+    wasDecreased = true;
     perSecond = Math.max(LOWEST, perSecond * (1 - steps * DECREASE));
   }
 

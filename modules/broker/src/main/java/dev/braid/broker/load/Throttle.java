@@ -7,6 +7,7 @@ import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Clock;
 import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * The rate at which each producer may send one topic's split keys to one log. There is no limit
@@ -55,6 +56,9 @@ public final class Throttle {
   /** Fewer messages a second fill no leader, whatever a lane's limit is. */
   private static final int LEAST_FILLING_RATE = 10_000;
 
+  /** Fewer producers stay below that, even at a rate that is no limit to speak of. */
+  private static final int CROWD = (int) (LEAST_FILLING_RATE / AllowedRate.HARMLESS);
+
   /**
    * No limit could halve what slower producers send. And an order's few events alone look like 3 a
    * second.
@@ -79,6 +83,10 @@ public final class Throttle {
   private final Median measured = new Median();
   private final Median reported = new Median();
   private final LargestKeys keys = new LargestKeys();
+
+  /** Those that have sent split keys, until they make a crowd. */
+  private final LongHashSet producers = new LongHashSet();
+
   private Period period;
   private int latePeriods;
   private int fullPeriods;
@@ -177,6 +185,9 @@ public final class Throttle {
   }
 
   private void count(long producer, int bytes, int delayMillis) {
+    if (producers.size() < CROWD) {
+      producers.add(producer);
+    }
     period.messages++;
     period.bytes += bytes;
     period.behind += delayMillis > 0 ? 1 : 0;
@@ -215,6 +226,9 @@ public final class Throttle {
     // At first, sends still bring reports of round trips, which would pass for a backlog.
     if (isLimiting() && now - limitedAt > STALE_NANOS && 4 * period.behind > period.messages) {
       behindAt = now;
+      if (producers.size() < CROWD && fullPeriods == 0) {
+        limit.undoLongBatches();
+      }
       limit.onBacklog();
     }
     double queue = judge(measured.take(), reported.take(), mayFill(period.messages / seconds, now));
