@@ -78,4 +78,5 @@ No rule broke in `disks`, `kafka_cut`, `kafka_python`, `workers`, `hangs`, `rest
 ## Added by a developer (a model)
 
 `grpc` and `kafka_sale` were played apart, on 59021836 and on shared cores. `kafka_sale` held. `grpc` broke B14 13 times, and B16 once.
+Some timetables were later [played on both commits in turn](bugs/check-misses-its-times.md#cause).
 The new breaks are listed as [check-misses-its-times](bugs/check-misses-its-times.md) and [unknown-for-good-after-a-clock-jump](bugs/unknown-for-good-after-a-clock-jump.md).

@@ -20,3 +20,15 @@ librdkafka applies an answer's brokers in order, and waits for each, before it l
 
 - In a cluster of over three nodes, about a third of moves are to a node with the same ID, and keep the backoff.
 - A node of a5a6928b closes only broker 0. So while a cluster has both releases, a move from a live new node to an old one leaves the old connection open.
+- Faults in turn can still leave an ID in backoff ([open](bugs/check-misses-its-times.md)). A spare ID may point at the dead node. And a Metadata request that waited for a dead node is answered when it returns, which moves a sound client back to that node's ID.
+
+A model played that against a mock of three nodes, with librdkafka 2.0.2 and timeouts of 1 s. Each of 16 clients had its gateway frozen or killed eight times, about 12 s apart.
+
+| the nodes give | faults of 128 with a wait over 5 s | longest, s |
+| --- | ---: | ---: |
+| three IDs, as now | 11 | 9.4 |
+| three, with the spares at the answering node | 18 | 13.4 |
+| six, of which each node's changes every 10 s | 7 | 10.1 |
+| nine, likewise | 0 | 4.8 |
+
+The last was not built. A routine refresh would then close a sound connection with batches in flight, and a client without idempotence would store them twice.

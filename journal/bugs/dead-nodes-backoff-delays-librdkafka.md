@@ -15,6 +15,7 @@ Every node called itself broker 0. librdkafka quadruples a broker's backoff at e
 ## Fix
 
 [The nodes give librdkafka three IDs](../kafka-leader-ids.md), and each answer makes it hang up on the two that do not lead.
+Faults in turn can still bring such a wait. That part is open, in [check-misses-its-times](check-misses-its-times.md).
 
 ## Cost
 
