@@ -44,7 +44,8 @@ final class VouchStream extends ServerStream<VouchRequest, VouchResponse> {
             identity.bootstrap(),
             identity.id(),
             name(request.getGroup(), "group", 1),
-            Joins.joinedBy(request.getBinding()));
+            Joins.joinedBy(request.getBinding()),
+            request.getOldestGroup());
     var _ = origin.gateway().nodes().thenAcceptAsync(this::onNodes, loop::execute);
   }
 

@@ -135,6 +135,12 @@ public final class Inbox {
     call.timesOutAt = Math.max(call.timesOutAt, scheduler.timeoutFrom(nanos));
   }
 
+  /** For a call that cannot be made in time. It must still be ended. */
+  public synchronized void timeOut(HandlerCall call) {
+    call.timesOutAt = clock.nanos();
+    tidy();
+  }
+
   /** Its leaders' clocks ran on while this machine was suspended. */
   private void discountSuspension(long now) {
     long millis = suspensions.takeMillis(now);
@@ -445,7 +451,7 @@ public final class Inbox {
   }
 
   /** See {@link Request.Status}. A lease may be on its way to a slice that has just come. */
-  synchronized int oldestGroup() {
+  public synchronized int oldestGroup() {
     long now = clock.nanos();
     return slices.values().stream()
         .filter(slice -> slice.inCalls > 0 || now - slice.leasedAt < Limits.LEASE_NANOS)

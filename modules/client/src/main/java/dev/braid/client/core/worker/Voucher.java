@@ -18,8 +18,14 @@ public final class Voucher implements Link.Listener {
   private final Links links;
   private final Request.Status status;
 
-  /** The contact must have the worker's proof. */
-  public Voucher(Host host, Contact contact, long worker, String group, WorkerCore.Joined joined) {
+  /** The contact must have the worker's proof. An oldest group of 0 is not known. */
+  public Voucher(
+      Host host,
+      Contact contact,
+      long worker,
+      String group,
+      WorkerCore.Joined joined,
+      int oldestGroup) {
     this.links = new Links(host, contact, this);
     this.status =
         new Request.Status(
@@ -34,7 +40,7 @@ public final class Voucher implements Link.Listener {
             1,
             0,
             1,
-            joined.groupFirstId(),
+            Math.max(joined.groupFirstId(), oldestGroup),
             1,
             joined.groupFirstId(),
             0,
