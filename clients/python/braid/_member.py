@@ -108,7 +108,7 @@ class _Stream:
         first.join.concurrency -= len(self._hung)
         self.outbox.put(first)
         self.renewing: dict[int, wire.Batch] = {}
-        self._vouch_request = b""
+        self._vouch_request = wire.VouchRequest(group=member._join.group)
         self._vouchers: dict[int, threading.Thread] = {}
         self._unleased = False
         self._ticked_at = time.monotonic()
@@ -125,24 +125,26 @@ class _Stream:
         self._member._gateways.failures = 0
         match response.WhichOneof("response"):
             case None if response.HasField("binding"):
-                join = self._member._join
-                join.binding.CopyFrom(response.binding)
-                vouch = wire.VouchRequest(group=join.group, binding=response.binding, secret=response.secret)
-                self._vouch_request = vouch.SerializeToString()
+                self._member._join.binding.CopyFrom(response.binding)
+                self._vouch_request.MergeFrom(wire.VouchRequest(binding=response.binding, secret=response.secret))
             case None:
                 self._unleased = response.unleased
             case "batch":
-                self._submit(Call(self, response.batch))
+                self._on_batch(response.batch)
             case "part":
                 self._parts.append(response.part.data)
                 if response.part.last:
-                    self._submit(Call(self, wire.Batch.FromString(b"".join(self._parts))))
+                    self._on_batch(wire.Batch.FromString(b"".join(self._parts)))
                     self._parts.clear()
             case "renewal":
                 batch = self.renewing.pop(response.renewal.batch_id)
                 if response.renewal.HasField("begin_by_millis"):
                     batch.begin_by_millis = response.renewal.begin_by_millis
                     self._submit(Call(self, batch))
+
+    def _on_batch(self, batch: wire.Batch) -> None:
+        self._vouch_request.oldest_group = batch.oldest_group
+        self._submit(Call(self, batch))
 
     def on_tick(self) -> None:
         if self._member._aborted:
@@ -190,11 +192,11 @@ class _Stream:
         return in_doubt and max(self._ages(), default=0) > _SLOW_CALL_SECONDS
 
     def _vouch_if_needed(self) -> None:
-        if self._vouch_request and self._needs_voucher():
+        if self._vouch_request.HasField("binding") and self._needs_voucher():
             gateways = self._member._gateways
             for turns in range(min(_VOUCHERS, gateways.count())):
                 if turns not in self._vouchers or not self._vouchers[turns].is_alive():
-                    arguments = gateways.ahead(turns), self._vouch_request, self._needs_voucher
+                    arguments = gateways.ahead(turns), self._vouch_request.SerializeToString(), self._needs_voucher
                     thread = threading.Thread(target=_vouch, args=arguments, name="braid-vouch", daemon=True)
                     self._vouchers[turns] = thread
                     thread.start()

@@ -173,10 +173,10 @@ class Membership implements Listener<Response> {
     this.#heardAt = performance.now();
     this.gateways.failures = 0;
     if (batch) {
-      this.#begin(batch);
+      this.#onBatch(batch);
     } else if (part) {
       this.#parts.push(part.data);
-      if (part.last) this.#begin(parseBatch(Buffer.concat(this.#parts.splice(0))));
+      if (part.last) this.#onBatch(parseBatch(Buffer.concat(this.#parts.splice(0))));
     } else if (renewal) {
       const { batchId, beginByMillis } = renewal;
       const late = this.#renewing.get(batchId);
@@ -220,6 +220,11 @@ class Membership implements Listener<Response> {
         this.#vouchers.delete(turns),
       );
     }
+  }
+
+  #onBatch(batch: Batch): void {
+    this.#vouchRequest &&= { ...this.#vouchRequest, oldestGroup: batch.oldestGroup };
+    this.#begin(batch);
   }
 
   #begin(batch: Batch): void {
