@@ -37,8 +37,8 @@ Another model tried to break this argument. **Its verdict is that it holds:** no
 | Remember the numbers in the client | The second use comes from another process |
 | Compare the logs afterwards | Both answers have been given by then |
 
-The argument does not cover the marked test, which has no cut. A new process could ask every log, and go on without those that are slow to answer. That would pass the test, and still miss a reuse in any failover, so no caller could rely on it.
+The argument is about a rule that always holds. Without a cut, a new process could ask every log, and go on without those that are slow to answer. That would catch many reuses, but none in a failover and none by copies that run together, so no caller could rely on it. It would cost each start a call to every log, and was not built.
 
 ## Test
 
-`ProvedDuplicatesTest.aNumberThatIsReusedInAnotherLogIsAConflict`. `DisagreeingCopiesTest.aNameIsServedOnBothSidesOfAPartition` shows the first two steps.
+`ProvedDuplicatesTest.aNumberThatTwoCopiesUseAtOnceIsStoredOnce` is the case that no such question would catch, and `aNumberThatIsReusedInAnotherLogIsAConflict` the one that it might. `DisagreeingCopiesTest.aNameIsServedOnBothSidesOfAPartition` shows the first two steps.

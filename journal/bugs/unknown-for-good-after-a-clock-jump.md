@@ -12,7 +12,11 @@ That breaks J11, in one run of `eras`, which held on a5a6928b. The error was `it
 
 ## Cause
 
-Not traced. No fix was tried.
+A send that is in doubt cannot take a new stamp, so it fails for good if its log finds its stamp too old.
+
+1. A running producer kept its old time until the log's window passed the jump, two minutes later. That is fixed: a leader now refuses a first attempt that is a window behind, and the producer corrects itself. `WrongClocksTest.anOutageMinutesAfterEveryClockJumpedLeavesNoSendUnknown` shows it.
+2. In a second run of `eras`, before that fix, all 11 such sends came from producers that started during the cold start. A restarted node welcomes them in era 0 until a log has a leader, which is the suspected cause.
+   It could take the era from the entries that its replicas apply as they open (`LaneLog`). One scripted test of that did not fail, so it is not built.
 
 ## Test
 

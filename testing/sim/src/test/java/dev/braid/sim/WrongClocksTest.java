@@ -59,6 +59,37 @@ class WrongClocksTest {
         .isCloseTo(years.world().wallMillis(), within(2_000L));
   }
 
+  /** The log's window passes the jump two minutes later, when a send may be in doubt. */
+  @ParameterizedTest(name = "the clocks are put right: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOutageMinutesAfterEveryClockJumpedLeavesNoSendUnknown(boolean putRight) {
+    SimProducer producer = cluster.producer("orders");
+    cluster.await("it is saved", producer.send("merchant", "order")::isSaved);
+    cluster.nodes().forEach(node -> node.machine().skewWallClock(60 * 24 * HOUR_MILLIS));
+    for (int step = 0; step < 50; step++) {
+      cluster.world().runFor(step == 0 ? 5 * SECOND : 0);
+      cluster.await("it is saved", producer.send("merchant", "order")::isSaved);
+      cluster.await("it is saved", producer.send("merchant", "order")::isSaved);
+      if (putRight) {
+        cluster.nodes().forEach(node -> node.machine().skewWallClock(0));
+      }
+      Trap answer = cluster.aim().atReply(Reply.Acks.class, _ -> true).drop();
+      Sent sent = producer.send("merchant", "order");
+      cluster.world().runUntil(answer::hasSprung, SECOND);
+      cluster.world().network().isolate(producer.machine());
+      Sent lost = producer.send("merchant", "order");
+      cluster.world().runFor(100 * MILLISECOND);
+      cluster.nodes().forEach(node -> node.machine().kill());
+      cluster.nodes().forEach(SimNode::start);
+      cluster.world().runFor(6 * SECOND);
+      cluster.world().network().heal();
+      cluster.await("they are answered", () -> producer.pending() == 0);
+      assertThat(List.of(sent.answer(), lost.answer()))
+          .as("step %d", step)
+          .containsOnly(Sent.Answer.SAVED);
+    }
+  }
+
   /** Seed 6058. */
   @Test
   void aSlowProducerThatSendsBeforeItIsWelcomed() {

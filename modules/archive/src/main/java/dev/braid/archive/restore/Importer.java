@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -22,6 +23,9 @@ final class Importer {
   private final Admin admin;
   private final TopicInfo topic;
 
+  /** No import spans one, since a log infers named producers' progress for the range of each. */
+  private final NavigableSet<Long> cuts;
+
   /** How many records each lane has taken. */
   private final Map<Long, Long> ends = new ConcurrentHashMap<>();
 
@@ -31,7 +35,8 @@ final class Importer {
   private List<byte[]> buffer = new ArrayList<>();
   private long bufferBytes;
 
-  Importer(Admin admin, TopicInfo topic) {
+  Importer(Admin admin, TopicInfo topic, NavigableSet<Long> cuts) {
+    this.cuts = cuts;
     this.admin = admin;
     this.topic = topic;
     findLanes();
@@ -64,7 +69,7 @@ final class Importer {
                       CONCURRENT_LOGS,
                       ofLog ->
                           ofLog.stream()
-                              .flatMap(it -> write(it, byLane.get(it)).stream())
+                              .flatMap(it -> writeInParts(it, byLane.get(it)).stream())
                               .toList()))
               .flatMap(List::stream)
               .collect(Collectors.toCollection(ArrayList::new));
@@ -77,6 +82,13 @@ final class Importer {
 
   private long laneOf(byte[] record) {
     return lanes.floorEntry(Records.position(record, 0, record.length)).getValue();
+  }
+
+  private List<byte[]> writeInParts(long lane, List<byte[]> records) {
+    Map<Long, List<byte[]>> parts =
+        records.stream()
+            .collect(Collectors.groupingBy(it -> cuts.floor(Records.position(it, 0, it.length))));
+    return parts.values().stream().flatMap(it -> write(lane, it).stream()).toList();
   }
 
   /** Returns the records that are left over, if the lane has been sealed. */

@@ -57,7 +57,7 @@ public final class Restore {
     admin.createTopic(draft, state.startingLanes(), KEEP_ALL);
     TopicInfo topic = admin.cluster().topic(draft).orElseThrow();
     try {
-      fill(new Importer(admin, topic), progress);
+      fill(new Importer(admin, topic, plan.cuts()), progress);
       admin.alterTopic(draft, state.settings());
       admin.finishRestore(name, topic.id());
     } catch (RuntimeException failure) {

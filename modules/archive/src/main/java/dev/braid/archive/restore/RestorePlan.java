@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -137,6 +139,13 @@ public final class RestorePlan {
   /** Group N is created between pass N and the next. Those that were overtaken are left out. */
   public List<TopicState.Group> groups() {
     return groups;
+  }
+
+  /** From each of these positions to the next, every lane is archived equally far. */
+  NavigableSet<Long> cuts() {
+    NavigableSet<Long> cuts = new TreeSet<>(List.of(Range.ALL.start()));
+    manifest.archived().forEach(it -> cuts.addAll(List.of(it.range().start(), it.range().end())));
+    return cuts;
   }
 
   /** The oldest manifest that it reads. */

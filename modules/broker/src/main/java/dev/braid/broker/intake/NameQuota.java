@@ -1,7 +1,10 @@
 package dev.braid.broker.intake;
 
 import dev.braid.broker.lane.Append;
+import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.SpareNames;
 import dev.braid.broker.lane.WatermarkTable;
+import dev.braid.broker.lead.LeaderContext;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,8 +17,12 @@ public final class NameQuota {
   /** Names that are known, here or to a parent's log, may take up to this multiple of the room. */
   private static final int CEILING = 2;
 
+  /** Spare names have this part of the room, whatever the others take. */
+  private static final int LEAST_SPARE_DIVISOR = 16;
+
   private final WatermarkTable table;
   private final LongSupplier roomBytes;
+  private boolean isTrimming;
 
   NameQuota(WatermarkTable table, LongSupplier roomBytes) {
     this.table = table;
@@ -32,7 +39,7 @@ public final class NameQuota {
   }
 
   public boolean isBelowCeiling(int owner) {
-    return isBelowCeiling(table.bytesOf(owner), 0);
+    return owner == SpareNames.OWNER || isBelowCeiling(table.bytesOf(owner), 0);
   }
 
   /** For one who holds so many of the table's bytes, and would add more. */
@@ -42,7 +49,30 @@ public final class NameQuota {
 
   /** What others hold counts as a part of the ceiling, so one that is there shuts nobody out. */
   private boolean isWithin(long own, long more, int multiple) {
-    long left = (CEILING * roomBytes.getAsLong() - (table.bytes() - own)) * multiple / CEILING;
+    long others = Math.max(0, ownedBytes() - own);
+    long left = (CEILING * roomBytes.getAsLong() - others) * multiple / CEILING;
     return own + more < BYTES_PER_FREE_BYTE * (left - own - more);
+  }
+
+  private long ownedBytes() {
+    return table.bytes() - table.spareBytes();
+  }
+
+  /** Spare names shut nobody out: they have half of the room that the others leave. */
+  void trimSpare(LeaderContext context) {
+    if (table.spareBytes() > 0
+        && !isTrimming
+        && context.node().format().get() >= SpareNames.FORMAT) {
+      long room = roomBytes.getAsLong();
+      long most = Math.max(room / LEAST_SPARE_DIVISOR, (room - ownedBytes()) / 2);
+      if (table.spareBytes() > most) {
+        isTrimming = true;
+        context.mark("named.spare_trimmed");
+        // A trim sorts them all, so it makes room for many.
+        context
+            .proposals()
+            .hurry(new Command.TrimSpareNames(most * 3 / 4), _ -> isTrimming = false);
+      }
+    }
   }
 }

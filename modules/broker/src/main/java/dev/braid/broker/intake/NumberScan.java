@@ -49,6 +49,10 @@ final class NumberScan {
     return !hasEnded && (!rises || number <= lowestPassed);
   }
 
+  boolean hasPassedBelow(long number) {
+    return lowestPassed < number;
+  }
+
   boolean hasDropped(long number) {
     return number > keptUpTo;
   }

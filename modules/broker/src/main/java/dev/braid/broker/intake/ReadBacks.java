@@ -145,8 +145,10 @@ final class ReadBacks {
     /** They take turns, the youngest lane first. */
     final ArrayDeque<NumberScan> scans = new ArrayDeque<>();
 
+    final Map<Long, LaneInfo> lanes = new TreeMap<>();
     final boolean hasEveryAncestor;
     final boolean beganElsewhere;
+    final boolean isInferred;
 
     // The last record that it could not answer for.
     long number;
@@ -161,9 +163,9 @@ final class ReadBacks {
       this.key = key;
       this.lowest = first.counter();
       this.beganElsewhere = context.lanes().namedProducers().beganElsewhere(first);
+      this.isInferred = context.lanes().namedProducers().isInferred(first);
       this.wasCovered = context.lanes().namedProducers().coverage(lane.topic(), key.producer);
       Lineage lineage = context.metadata().lineage();
-      Map<Long, LaneInfo> lanes = new TreeMap<>();
       Stream.concat(lineage.lanes().stream(), context.lanes().all().stream().map(Lane::info))
           .filter(it -> it.topic() == lane.topic() && it.range().overlaps(lane.range()))
           .forEach(it -> lanes.put(it.id(), it));
@@ -189,14 +191,47 @@ final class ReadBacks {
       return scans.stream().filter(it -> it.range.contains(place));
     }
 
+    /**
+     * What each lane says of a record, and what may have come before them all. Numbers rise, so it
+     * is unlikely to have been dropped from the ancestors of a lane that has a lower one.
+     */
+    Set<Comparison> findings(Append append, boolean rises) {
+      long asked = append.counter();
+      long fingerprint = Records.id(append.bytes(), append.recordAt(), append.length).fingerprint();
+      int lowerEpoch =
+          scansOf(append.position)
+              .filter(it -> it.hasPassedBelow(asked))
+              .mapToInt(it -> lanes.get(it.lane).epoch())
+              .max()
+              .orElse(-1);
+      Set<Comparison> found = EnumSet.of(beforeTheLanes(append, lowerEpoch >= 0));
+      for (NumberScan scan : scansOf(append.position).toList()) {
+        Comparison its = scan.compare(asked, fingerprint, rises);
+        boolean isTooOld = its == Comparison.UNKNOWN && lanes.get(scan.lane).epoch() < lowerEpoch;
+        found.add(isTooOld ? Comparison.UNLIKELY : its);
+      }
+      return found;
+    }
+
+    /**
+     * A switch vouches for the numbers that it carries. An inferred mark may pass a record that
+     * never came, if a copy of a copy stopped between interleaved records.
+     */
+    Comparison beforeTheLanes(Append append, boolean hasLower) {
+      if (beganElsewhere && !isInferred) {
+        return Comparison.UNKNOWN;
+      } else if (hasEveryAncestor
+          && (!isInferred || context.lanes().namedProducers().wasSkippedHere(append))) {
+        return Comparison.ABSENT;
+      }
+      return hasLower ? Comparison.UNLIKELY : Comparison.UNKNOWN;
+    }
+
     Optional<Comparison> compare(Append append, boolean rises) {
       askedAt = context.nanos();
       searches.addLast(this);
       long asked = append.counter();
-      long fingerprint = Records.id(append.bytes(), append.recordAt(), append.length).fingerprint();
-      Set<Comparison> found =
-          EnumSet.of(hasEveryAncestor && !beganElsewhere ? Comparison.ABSENT : Comparison.UNKNOWN);
-      scansOf(append.position).forEach(it -> found.add(it.compare(asked, fingerprint, rises)));
+      Set<Comparison> found = findings(append, rises);
       hasAnswered =
           found.contains(Comparison.SAME)
               || scansOf(append.position).noneMatch(it -> it.mustReadFor(asked, rises));

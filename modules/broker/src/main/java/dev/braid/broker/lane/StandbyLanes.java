@@ -123,6 +123,9 @@ public final class StandbyLanes {
     }
     CopiedLanes.add(fresh, lanes, lane, entry, frame);
     table.merge(topic, copy.source(), rowOf(copy));
+    if (entry.format() >= SpareNames.FORMAT) {
+      SpareNames.infer(lanes, topic, copy.range(), fresh, frame);
+    }
     return Outcome.DONE;
   }
 
@@ -144,7 +147,7 @@ public final class StandbyLanes {
         List.of(
             new Watermarks.Mark(
                 range.start(), range.end(), copy.to(), digestBefore(copy, copy.to())));
-    return new Watermarks(OWNER, 0, 0, 0, range.start(), range.end(), 0, marks);
+    return new Watermarks(OWNER, 0, 0, 0, range.start(), range.end(), 0, false, marks);
   }
 
   /** How much more heap a sound copy would leave taken, if it were applied now. */
@@ -188,13 +191,16 @@ public final class StandbyLanes {
     }
   }
 
-  /** Without a mirror's rows, since another site's lanes have the same IDs. */
+  /**
+   * Without a mirror's rows, since another site's lanes have the same IDs. That site infers its own
+   * spare names.
+   */
   public static byte[] ofNamedProducers(WatermarkTable.Page page) {
     ByteWriter out = new ByteWriter();
     for (ByteReader in = new ByteReader(page.rows()); in.remaining() > 0; ) {
       long producer = in.int64();
       Watermarks row = Watermarks.read(in, 0);
-      if (row.owner() != OWNER) {
+      if (row.owner() != OWNER && !row.isSpare()) {
         row.abroad().write(out.int64(producer), Range.ALL, 0);
       }
     }

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -52,7 +53,21 @@ public final class WatermarkTable {
     Watermarks known = get(topic, producer);
     Watermarks merged = known == null ? news : known.merge(news);
     topics.computeIfAbsent(topic, _ -> new TreeMap<>()).put(producer, merged);
-    count(topic, merged.owner(), merged.heapBytes() - (known == null ? 0 : known.heapBytes()));
+    recount(topic, known, merged);
+  }
+
+  /** The first is null if the row is new. */
+  private void recount(int topic, Watermarks before, Watermarks after) {
+    int held = before == null ? 0 : before.heapBytes();
+    if (before != null && before.owner() != after.owner()) {
+      count(topic, before.owner(), -held);
+      held = 0;
+    }
+    count(topic, after.owner(), after.heapBytes() - held);
+  }
+
+  Set<Integer> topics() {
+    return topics.keySet();
   }
 
   void merge(int topic, byte[] rows, long nowMillis) {
@@ -115,7 +130,14 @@ public final class WatermarkTable {
   /** A standby's are kept, however long its mirror is away. */
   void expire(long nowMillis, IntPredicate isStandby) {
     for (int topic : topics.keySet().stream().filter(it -> !isStandby.test(it)).toList()) {
-      removeIf(topic, it -> it.expiresAtMillis() <= nowMillis);
+      removeIf(topic, it -> it.expiresAtMillis() <= nowMillis && !it.isLasting());
+      for (Map.Entry<Long, Watermarks> each : of(topic).entrySet()) {
+        Watermarks row = each.getValue();
+        if (row.expiresAtMillis() <= nowMillis && !row.isSpare()) {
+          each.setValue(row.asSpare());
+          recount(topic, row, each.getValue());
+        }
+      }
     }
   }
 
@@ -153,6 +175,11 @@ public final class WatermarkTable {
 
   public long bytesOf(int owner) {
     return bytesByOwner.get(owner);
+  }
+
+  /** Those of {@link SpareNames}. */
+  public long spareBytes() {
+    return bytesOf(SpareNames.OWNER);
   }
 
   public long bytesIn(int topic) {

@@ -4,6 +4,7 @@ import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.wire.Numbering;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import java.util.List;
  * @param first the lowest number that is known to be stored
  * @param start with {@code end}, it bounds the positions of the records that they were made from
  * @param expiresAtMillis on the log's uptime clock
+ * @param isLasting whether they become {@linkplain SpareNames spare} then, and are not dropped
  * @param marks sorted and disjoint. None is below the floor, so there is usually one
  */
 record Watermarks(
@@ -31,6 +33,7 @@ record Watermarks(
     long start,
     long end,
     long expiresAtMillis,
+    boolean isLasting,
     List<Mark> marks) {
   /** Heap for a producer, with its place in the table; and for each of its marks. */
   private static final int PRODUCER_BYTES = 160;
@@ -39,6 +42,12 @@ record Watermarks(
 
   /** A first that is below every number, so that each merge keeps it. */
   private static final long ELSEWHERE = -1;
+
+  /** The digest of that first, if only copied records told of the name. */
+  private static final int INFERRED = 1;
+
+  /** It is added to the expiry of lasting ones as they are written, which no other comes near. */
+  private static final long LASTING_MILLIS = 1L << 50;
 
   /**
    * Every record up to {@code last} is stored, of those from position {@code start} to {@code end}.
@@ -56,7 +65,8 @@ record Watermarks(
   }
 
   /** What a single stored record shows. */
-  static Watermarks of(Batch.Numbered append, long position, Mark mark, long nowMillis) {
+  static Watermarks of(
+      Batch.Numbered append, long position, Mark mark, long nowMillis, int format) {
     return new Watermarks(
         append.owner(),
         append.floor(),
@@ -65,12 +75,40 @@ record Watermarks(
         position,
         position + 1,
         nowMillis + append.memoryMillis(),
+        format >= SpareNames.FORMAT && append.memoryMillis() == Numbering.MAX_MEMORY_MILLIS,
         List.of(mark));
+  }
+
+  /** What a copied record shows. It does not say whose it is. */
+  static Watermarks inferredFrom(Mark mark, long nowMillis) {
+    return new Watermarks(
+        SpareNames.OWNER,
+        0,
+        ELSEWHERE,
+        INFERRED,
+        mark.start,
+        mark.end,
+        nowMillis,
+        true,
+        List.of(mark));
+  }
+
+  Watermarks asSpare() {
+    return new Watermarks(
+        SpareNames.OWNER, floor, first, firstDigest, start, end, expiresAtMillis, true, marks);
+  }
+
+  boolean isSpare() {
+    return isLasting && owner == SpareNames.OWNER;
+  }
+
+  boolean areInferred() {
+    return beganElsewhere() && firstDigest == INFERRED;
   }
 
   /** As they are true of another site, whose lanes may never have had the oldest records. */
   Watermarks abroad() {
-    return new Watermarks(owner, floor, ELSEWHERE, 0, start, end, expiresAtMillis, marks);
+    return new Watermarks(owner, floor, ELSEWHERE, 0, start, end, expiresAtMillis, false, marks);
   }
 
   boolean beganElsewhere() {
@@ -95,7 +133,11 @@ record Watermarks(
         return false;
       }
     }
-    return other.floor <= floor && first <= other.first && start <= other.start && other.end <= end;
+    return (other.isSpare() || !isSpare())
+        && other.floor <= floor
+        && first <= other.first
+        && start <= other.start
+        && other.end <= end;
   }
 
   /** Whether every record up to this number is stored, of those in these positions. */
@@ -146,15 +188,17 @@ record Watermarks(
 
   Watermarks merge(Watermarks other) {
     long newFloor = Math.max(floor, other.floor);
-    Watermarks older = first <= other.first ? this : other;
+    Watermarks older =
+        first < other.first || (first == other.first && !areInferred()) ? this : other;
     return new Watermarks(
-        owner,
+        isSpare() ? other.owner : owner,
         newFloor,
         older.first,
         older.firstDigest,
         Math.min(start, other.start),
         Math.max(end, other.end),
         Math.max(expiresAtMillis, other.expiresAtMillis),
+        isLasting || other.isLasting,
         raisedBy(other.marks, newFloor));
   }
 
@@ -208,7 +252,7 @@ record Watermarks(
     out.int32(owner).varint(first).varint(floor - first).int32(firstDigest);
     long from = Math.max(start, range.start());
     out.varint(from).varint(Math.min(end, range.end()) - from);
-    out.varint(expiresAtMillis - nowMillis);
+    out.varint(expiresAtMillis - nowMillis + (isLasting ? LASTING_MILLIS : 0));
     for (Mark mark : marks) {
       if (mark.start < range.end() && range.start() < mark.end) {
         out.varint(mark.end - mark.start).varint(mark.start);
@@ -225,7 +269,9 @@ record Watermarks(
     int firstDigest = in.int32();
     long from = in.varint();
     long to = from + in.varint();
-    long expiresAtMillis = nowMillis + in.varint();
+    long leftMillis = in.varint();
+    boolean isLasting = leftMillis > LASTING_MILLIS / 2;
+    long expiresAtMillis = nowMillis + leftMillis - (isLasting ? LASTING_MILLIS : 0);
     List<Mark> marks = new ArrayList<>();
     for (long width = in.varint(), end = 0; width != 0; width = in.varint()) {
       long start = in.varint();
@@ -236,6 +282,6 @@ record Watermarks(
       marks.add(new Mark(start, end, floor + in.varint(), in.int32()));
     }
     return new Watermarks(
-        owner, floor, first, firstDigest, from, to, expiresAtMillis, List.copyOf(marks));
+        owner, floor, first, firstDigest, from, to, expiresAtMillis, isLasting, List.copyOf(marks));
   }
 }

@@ -74,7 +74,8 @@ class WatermarksTest {
         new Batch.Numbered(1, 7, floor, -1, 9),
         start,
         new Watermarks.Mark(start, end, number, ~number),
-        0);
+        0,
+        SpareNames.FORMAT);
   }
 
   private static Watermarks copy(Watermarks marks, Range range) {

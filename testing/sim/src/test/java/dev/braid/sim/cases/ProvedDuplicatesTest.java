@@ -76,6 +76,17 @@ class ProvedDuplicatesTest {
   }
 
   @Test
+  @KnownBug(value = "number-reused-across-logs", failure = "messages under number 0")
+  void aNumberThatTwoCopiesUseAtOnceIsStoredOnce() {
+    createTopic(60, BY_HAND);
+    for (NamedCopy each : Stream.generate(() -> copy("outbox")).limit(10).toList()) {
+      each.begin(0, 1, _ -> Message.of("shop-" + each.machine, "order", new byte[1]));
+    }
+    cluster.world().runFor(5 * SECOND);
+    assertThat(stored().size()).as("messages under number 0").isOne();
+  }
+
+  @Test
   void nothingIsStoredPastAConflict() {
     createTopic(1, BY_HAND);
     copy("outbox").send(1, 11, it -> message("order", "" + it));
@@ -152,6 +163,22 @@ class ProvedDuplicatesTest {
     assertThat(prompt.complaint).contains("seems to have been skipped");
 
     admin.move(lane.id(), lane.log() % 3 + 1);
+    NamedCopy late = copy("outbox");
+    late.isReplaying = true;
+    assertThat(late.sendRows(50, 51)).containsExactly(UNKNOWN);
+  }
+
+  /** After 40 s the ancestor has been trimmed, and after 600 s retired. */
+  @ParameterizedTest(name = "after {0} s")
+  @ValueSource(ints = {40, 600})
+  void aSkippedRowIsNeverPresumedThoughAnAncestorHasExpired(int seconds) {
+    LaneInfo root = createTopic(1, BRIEF);
+    copy("earlier").sendRows(0, 10);
+    LaneInfo child = admin.move(root.id(), root.log() % 3 + 1);
+    cluster.world().runFor(seconds * SECOND);
+    sendAllBut50("outbox");
+    admin.move(child.id(), child.log() % 3 + 1);
+
     NamedCopy late = copy("outbox");
     late.isReplaying = true;
     assertThat(late.sendRows(50, 51)).containsExactly(UNKNOWN);

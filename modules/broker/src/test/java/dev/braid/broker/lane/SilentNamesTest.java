@@ -1,0 +1,76 @@
+package dev.braid.broker.lane;
+
+import static dev.braid.protocol.wire.Numbering.MAX_MEMORY_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.wire.Numbering;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The simulator takes minutes to live through a week, so this drives one log's names alone. */
+class SilentNamesTest {
+  private static final int OWNER = 7;
+  private static final LaneInfo LANE =
+      new LaneInfo(10_001, 1, Range.ALL, 0, List.of(), new LaneInfo.Origin(Range.ALL, 1, 0, 0));
+
+  private NamedProducers names = new NamedProducers();
+  private long nowMillis;
+
+  @Test
+  void aSilentNameLeavesItsPrincipalsLimitAndStillStoresNothingTwice() {
+    for (int number = 0; number < 3; number++) {
+      assertThat(send(number, MAX_MEMORY_MILLIS, 5)).isEqualTo(Verdict.SAVED);
+      pass(MAX_MEMORY_MILLIS - 1);
+      assertThat(names.table().bytesOf(OWNER)).isEqualTo(names.table().bytes()).isPositive();
+      assertThat(names.table().spareBytes()).isZero();
+
+      pass(50 * MAX_MEMORY_MILLIS);
+      assertThat(names.table().bytesOf(OWNER)).isZero();
+      assertThat(names.table().spareBytes()).isEqualTo(names.table().bytes());
+      assertThat(send(number, MAX_MEMORY_MILLIS, 5)).isEqualTo(Verdict.ALREADY_SAVED);
+    }
+  }
+
+  @Test
+  void aTrimDropsOnlySilentNames() {
+    send(0, MAX_MEMORY_MILLIS, 5);
+    SpareNames.trim(names.table(), 0);
+    assertThat(names.table().bytes()).isPositive();
+    pass(MAX_MEMORY_MILLIS);
+    SpareNames.trim(names.table(), 0);
+    assertThat(names.table().bytes()).isZero();
+  }
+
+  @Test
+  void aGatewaysSessionIsDropped() {
+    send(0, 20_000, 5);
+    pass(20_000);
+    assertThat(names.table().bytes()).isZero();
+  }
+
+  @Test
+  void inFormatFourANameIsDroppedAsByTheLastRelease() {
+    send(0, MAX_MEMORY_MILLIS, 4);
+    pass(MAX_MEMORY_MILLIS);
+    assertThat(names.table().bytes()).isZero();
+  }
+
+  private Verdict send(long number, long memoryMillis, int format) {
+    byte[] record = Records.encodeNumbered(99, number, Message.of("shop", "order", new byte[1]));
+    var append = new Batch.Numbered(LANE.id(), OWNER, number, Numbering.NONE, memoryMillis);
+    return names.admit(LANE, append, record, 0, record.length, nowMillis, format);
+  }
+
+  /** It ends with a restart from a checkpoint. */
+  private void pass(long millis) {
+    nowMillis += millis;
+    names.table().expire(nowMillis, _ -> false);
+    NamedProducers.Image image = names.image();
+    names = new NamedProducers();
+    names.restore(image);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static dev.braid.protocol.wire.NumberOutcome.DUPLICATE;
+import static dev.braid.protocol.wire.NumberOutcome.PRESUMED_DUPLICATE;
+import static dev.braid.protocol.wire.NumberOutcome.STORED;
+import static dev.braid.sim.cases.NamedCopy.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.HeapBudget;
+import dev.braid.client.SendException;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.Identities;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.cluster.SimAdmin;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimNode;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replay stores nothing twice after a forced promotion or a restore. */
+class SpareNamesTest {
+  private static final String TOPIC = "payments";
+  private static final String STANDBY = TopicRole.STANDBY.nameOf(TOPIC, 1);
+  private static final TopicSettings BY_HAND = TopicSettings.DEFAULT.withSplitting(false);
+  private static final Range LEFT = Range.ALL.part(0, 2);
+  private static final Range RIGHT = Range.ALL.part(1, 2);
+
+  private final SimCluster cluster = SimCluster.start(3);
+  private final SimAdmin admin = cluster.admin();
+
+  /** One of the source's two lanes was copied up to row 100, and the other only up to 60. */
+  @ParameterizedTest(name = "after seals and a restart: {0}")
+  @ValueSource(booleans = {false, true})
+  void aReplayFillsInWhatAPromotedStandbyLacks(boolean disturbed) {
+    LaneInfo lane = create(STANDBY, BY_HAND);
+    mirror(lane, 70_001, LEFT, rowsIn(LEFT, 100));
+    mirror(lane, 70_002, RIGHT, rowsIn(RIGHT, 60));
+    if (disturbed) {
+      admin.split(admin.move(lane.id(), lane.log() % 3 + 1).id(), 3);
+      cluster.world().runFor(200 * SECOND);
+      restart();
+    }
+    admin.call(
+        new Operation.SetRole(STANDBY, lane.topic(), TopicRole.PRIMARY, 1), Result.Done.class);
+
+    assertThatAReplayFillsIn();
+  }
+
+  @Test
+  void aReplayFillsInWhatARestoreLacks() {
+    restore(TOPIC, List.of(rowsIn(LEFT, 100).reversed(), rowsIn(RIGHT, 60)));
+    cluster.world().runFor(200 * SECOND);
+
+    assertThatAReplayFillsIn();
+  }
+
+  private void assertThatAReplayFillsIn() {
+    assertThat(copy("outbox").sendRows(50, 110))
+        .isEqualTo(
+            range(50, 110).stream()
+                .map(it -> it < (isIn(LEFT, row(it)) ? 100 : 60) ? DUPLICATE : STORED)
+                .toList());
+    assertThat(stored()).containsExactlyInAnyOrderElementsOf(range(0, 110));
+    assertThat(copy("new").sendRows(0, 10)).containsOnly(STORED);
+  }
+
+  @Test
+  void onlyARowFromBeforeTheCopiesIsPresumed() {
+    restore(TOPIC, List.of(Stream.of(10L, 12L).map(it -> rowOf("outbox", it, "order")).toList()));
+    NamedCopy replaying = copy("outbox");
+    replaying.isReplaying = true;
+
+    assertThat(copy("outbox").send(9, 10, it -> NamedCopy.message("order", "" + it)))
+        .containsExactly(SendException.Outcome.UNKNOWN);
+    assertThat(replaying.send(9, 11, it -> NamedCopy.message("order", "" + it)))
+        .containsExactly(PRESUMED_DUPLICATE, DUPLICATE);
+    assertThat(replaying.send(11, 12, it -> NamedCopy.message("order", "" + it)))
+        .containsExactly(SendException.Outcome.UNKNOWN);
+  }
+
+  /** A log has room for about 600 spare names. */
+  @Test
+  void aTopicWithTooManyLosesItsOwnOldestAndShutsNobodyOut() {
+    cluster.nodes().forEach(it -> it.setHeap(new HeapBudget(9_000_000)));
+    restart();
+    cluster.world().runFor(20 * SECOND);
+    restore(TOPIC, List.of(List.of(row(0))));
+    restore("crowd", range(0, 20).stream().map(it -> crowd(100 * it, 100 * it + 100)).toList());
+
+    assertThat(copy("outbox").sendRows(0, 2)).containsExactly(DUPLICATE, STORED);
+    assertThat(copy("new").sendRows(0, 1)).containsExactly(STORED);
+    assertThat(new NamedCopy(cluster, "", "crowd", "1999").sendRows(0, 1))
+        .containsExactly(DUPLICATE);
+    assertThat(cluster.marks()).containsKey("named.spare_trimmed");
+  }
+
+  @Test
+  @KnownBug(value = "named-replay-stored-again", failure = "STORED")
+  void aNameThatWasDroppedForRoomStoresNothingTwice() {
+    cluster.nodes().forEach(it -> it.setHeap(new HeapBudget(9_000_000)));
+    restart();
+    cluster.world().runFor(20 * SECOND);
+    restore("crowd", range(0, 20).stream().map(it -> crowd(100 * it, 100 * it + 100)).toList());
+
+    assertThat(new NamedCopy(cluster, "", "crowd", "0").sendRows(0, 1)).doesNotContain(STORED);
+  }
+
+  @Test
+  @KnownBug(value = "named-replay-stored-again", failure = "STORED")
+  void aRenamedPrincipalStoresNothingTwice() {
+    create(TOPIC, BY_HAND);
+    copy("outbox").sendRows(0, 10);
+
+    assertThat(new NamedCopy(cluster, "shop", TOPIC, "outbox").sendRows(0, 10))
+        .doesNotContain(STORED);
+  }
+
+  /** The first rows of so many names. */
+  private static List<byte[]> crowd(long from, long to) {
+    return range(from, to).stream()
+        .map(it -> Identities.ofNamedProducer("", "crowd", "" + it))
+        .map(id -> Records.encodeNumbered(id, 0, NamedCopy.message("o0", "0")))
+        .toList();
+  }
+
+  private void mirror(LaneInfo lane, long source, Range range, List<byte[]> rows) {
+    var records = rows.stream().map(ByteSlice::of).toList();
+    var copy =
+        new StandbyWrite.Copy(
+            lane.id(), source, range, 0, rows.size(), range(0, rows.size()), records);
+    admin.call(new Operation.WriteStandby(lane.id(), STANDBY, List.of(copy)), Result.Written.class);
+  }
+
+  /** Into log 1. */
+  private void restore(String topic, List<List<byte[]>> imports) {
+    LaneInfo created = create(topic + TopicInfo.RESTORING, BY_HAND);
+    LaneInfo lane = created.log() == 1 ? created : admin.move(created.id(), 1);
+    cluster.world().runFor(2 * SECOND);
+    long end = 0;
+    for (List<byte[]> records : imports) {
+      admin.call(new Operation.ImportRecords(lane.id(), end, records), Result.Messages.class);
+      end += records.size();
+    }
+    admin.call(new Operation.FinishRestore(topic, lane.topic()));
+  }
+
+  private LaneInfo create(String topic, TopicSettings settings) {
+    admin.createTopic(topic, 1, settings);
+    cluster.world().runFor(2 * SECOND);
+    return admin.openLanes(topic).getFirst();
+  }
+
+  private void restart() {
+    cluster.nodes().forEach(node -> node.machine().kill());
+    cluster.nodes().forEach(SimNode::start);
+    cluster.awaitWhole();
+  }
+
+  private static List<byte[]> rowsIn(Range range, long below) {
+    return range(0, below).stream().map(SpareNamesTest::row).filter(it -> isIn(range, it)).toList();
+  }
+
+  private static boolean isIn(Range range, byte[] row) {
+    return range.contains(Records.position(row, 0, row.length));
+  }
+
+  private static byte[] row(long number) {
+    return rowOf("outbox", number, "o" + number);
+  }
+
+  private static byte[] rowOf(String name, long number, String subKey) {
+    long id = Identities.ofNamedProducer("", TOPIC, name);
+    return Records.encodeNumbered(id, number, NamedCopy.message(subKey, "" + number));
+  }
+
+  private NamedCopy copy(String name) {
+    return new NamedCopy(cluster, "", TOPIC, name);
+  }
+
+  private List<Long> stored() {
+    return admin.view().lanes().stream()
+        .flatMap(lane -> admin.read(lane.id()).stream())
+        .map(it -> it.id().counter())
+        .toList();
+  }
+}
