@@ -1,6 +1,7 @@
 package dev.braid.system;
 
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.wire.AcksReader;
 import dev.braid.protocol.wire.Reply;
@@ -32,8 +33,10 @@ final class Wire implements AutoCloseable {
     return ((Reply.Welcome) next()).wallMillis();
   }
 
+  /** In the format that every release reads, if the request fits it. */
   void send(Request request) throws IOException {
-    frame(Request.CODEC.encode(request));
+    boolean isOld = Request.CODEC.fits(request, Format.FIRST_ROLLING);
+    frame(Request.CODEC.encode(request, isOld ? Format.FIRST_ROLLING : Format.CURRENT));
   }
 
   void frame(byte[] bytes) throws IOException {
