@@ -48,6 +48,7 @@ class OpenBugsIT {
       failure = "1 show their bug",
       sometimes = true,
       cases = {
+        "check-misses-its-times",
         "client-reaches-the-original",
         "parked-sub-keys-slow-a-split",
         "replay-crawls-after-a-merge"
