@@ -18,7 +18,7 @@ The limit fell towards that at once. It then rose by at most 5% in each period, 
 A backlog under a limit that was meant only to make batches shows that the offer was misjudged. The limit then returns to 400 a second, where it began. That is done only for under 25 producers, which cannot fill a leader at that rate.
 A crowd's limit still rises slowly: see [check-misses-its-times](check-misses-its-times.md).
 
-The longest wait in `mixups` was 7.2, 6.7 and 3.0 s before. It was 3.1 s after, on a quieter machine, and 2.7 s with a build and the simulator's tests on the same cores. So few runs do not measure the gain.
+The longest wait in `mixups` was 7.2, 6.7 and 3.0 s before. It was 3.6 s after, on a quieter machine, and 2.7 s with a build and the simulator's tests on the same cores. So few runs do not measure the gain.
 
 ## Cost
 
