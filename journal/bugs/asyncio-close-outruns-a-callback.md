@@ -17,6 +17,10 @@ With threads, the callbacks run first. TypeScript lets its loop turn before it l
 
 `close` flushes again until no send was made during a flush.
 
+## Cost
+
+`close` waits for sends that callbacks make meanwhile.
+
 ## Test
 
 `test_close_waits_for_callbacks_that_a_busy_loop_has_yet_to_run`, in `clients/test`.

@@ -17,6 +17,10 @@
 A node remembers the version at which each topic or one of its groups last changed (`TopicVersions`). Retention waits only for its own topic's changes, and a child's request to its parent stands until there is one.
 A leader stamps a trim with the last catalog that it has proposed, if the topic is the same in that one. Replicas check trims as before, so no format changed.
 
+## Cost
+
+A node keeps one version for each topic. No format changed.
+
 ## Test
 
 `BusyCatalogTest`. [Its script](../../testing/repro/storage/commands-starve-retention.py) passes.

@@ -16,6 +16,10 @@ An IPv6 address may be given without brackets, and the URL took it as given.
 
 `Address.inUrl` adds them.
 
+## Cost
+
+None.
+
 ## Test
 
 `ServerSettingsTest.theConsolesUrlIsValidForIpv6`.

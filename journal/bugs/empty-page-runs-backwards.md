@@ -16,6 +16,10 @@ A leader stopped with `fromIndex(2) > toIndex(0)`, in `HistoryStamps.around`.
 
 It tests again once the slice is announced.
 
+## Cost
+
+One more test of the slice. No format changed.
+
 ## Test
 
 `EmptyPageTest`. Seed 91001773 first showed it.

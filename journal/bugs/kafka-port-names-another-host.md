@@ -20,6 +20,10 @@ The port names its own host when the advertised one is another address of the sa
 
 A node does not know such hosts of the others, so its fallbacks are then wrong. A client must find the others in `bootstrap.servers`, which Java does by default only from 4.0.
 
+## Cost
+
+The port looks up whether the advertised host is this machine's. No format changed.
+
 ## Test
 
 `BrokersIT.aPortOnAnotherHostNamesThatHost`, and [its script](../../testing/repro/gateways/kafka-port-names-another-host).

@@ -20,6 +20,10 @@ gRPC turned its new fork support on by default after 1.78. Only 1.51.1 was at ha
 
 Closing every channel before a fork was rejected: a handler that forks would end its own worker's stream each time. Node has no such fork.
 
+## Cost
+
+Such a child is refused, even with a grpcio on which it might have worked.
+
 ## Test
 
 `test_a_forked_child_saves_its_message_or_is_told_why_it_cannot`, in `clients/test`. [Its script](../../testing/repro/specs/producer-made-after-a-fork) now accepts that refusal.

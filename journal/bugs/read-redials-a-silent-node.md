@@ -16,6 +16,10 @@
 
 A client's calls remember for 30 s which addresses were silent (`SilentNodes`), and start at another seed.
 
+## Cost
+
+A node that comes back may be passed over for 30 s.
+
 ## Test
 
 `SilentNodesTest`. In [its script](../../testing/repro/record/read-redials-a-silent-node) the read now takes 5.1 s, against 3.1 s with every node up.

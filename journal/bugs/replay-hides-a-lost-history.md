@@ -21,6 +21,10 @@ By reading, `FinalCopy` shares this, and so does the export's `LogCopies.agrees`
 
 The copier also compares the two messages' log times and history stamps. The times serve in format 4. The export compares times too, which no test shows.
 
+## Cost
+
+Two more comparisons where a message repeats. No format changed.
+
 ## Test
 
 `LaterHistoryTest`; on real processes, [its script](../../testing/repro/suspects/replay-hides-a-lost-history).

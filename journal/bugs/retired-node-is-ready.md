@@ -16,6 +16,10 @@ Its replicas had elected leaders just before the controller's dial came. It then
 
 A node that has failed its `RetirementCheck` is not ready.
 
+## Cost
+
+None.
+
 ## Test
 
 `RetiredControllerTest.theyAcknowledgeNothing`. It shows the bug only on a trace in which the dial falls just after the elections.

@@ -16,6 +16,10 @@
 
 A gateway's calls share a memory of the nodes that were silent (`SilentNodes`). The next call to such a node goes through a tunnel at once. A stream says `working` only if its search has had an answer within 2 s.
 
+## Cost
+
+Calls to a node that was silent take an extra hop, until that is forgotten.
+
 ## Test
 
 `SilentNodesTest`. In [its script](../../testing/repro/gateways/search-behind-a-cut-link) no producer stops. Ten were answered in 1.8 s, and the two behind the cut in 5.9 s, which includes the time for which the script drops all receipts.

@@ -16,6 +16,10 @@ A replay that waits in vain for a copy goes back to the lane for the rest. `Repl
 
 The offset is chosen as the command is proposed, so any later trim is checked against it. If the row has gained letters, the replay goes on. A cursor that is already below its lane's start is not mended.
 
+## Cost
+
+None was measured.
+
 ## Test
 
 `ReleaseTest.aReleaseGoesBackForNothingThatIsTrimmedMeanwhile`. Seed 91002816 first showed it.
