@@ -38,9 +38,10 @@ final class Settings {
     if (!source.topic().settings().equals(standby.topic().settings())) {
       it.changes.add(() -> it.admin.alterTopic(it.topic, source.topic().settings()));
     }
+    List<String> followed = source.groups().stream().map(GroupInfo::name).toList();
     for (GroupInfo own : standby.groups()) {
       // A switch to another site deletes the source's groups, which are still owed their messages.
-      if (source.group(own.name()).isEmpty() && !pairing.isFencedByAnother()) {
+      if (!followed.contains(own.name()) && !pairing.isFencedByAnother()) {
         it.changes.add(() -> it.delete(own));
       }
     }
