@@ -43,6 +43,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** No group is moved to a site that lacks what it is owed. */
 @Tag("slow")
 class MirrorGapsIT {
+  private static final String STOPPED_ARCHIVE = CopyKind.ARCHIVE.groupOf(1);
+
   @RegisterExtension final TestCluster east = new TestCluster();
   @RegisterExtension final TestCluster west = new TestCluster();
   @TempDir Path folder;
@@ -85,13 +87,14 @@ class MirrorGapsIT {
 
   @Test
   void aSwitchWaitsForAGroupThatIsOwedWhatTheStandbyHasDropped() throws IOException {
-    east.admin.ensureCopiers("pay", CopyKind.MIRROR.groupOf(1));
+    holdRetentionOnlyAtTheSource();
     send();
     Process copier = startCopier();
     try {
       Wait.until(() -> assertThat(folder.resolve("copier")).content().contains("mirroring pay"));
       expireAsAnOlderCopierWould();
       east.admin.ensureGroup("pay", "replay", GroupSettings.DEFAULT);
+      east.admin.deleteGroup("pay", STOPPED_ARCHIVE); // Or the switch would wait for it too.
 
       assertThat(release.fail(1, "mirror switch pay --wait 10s" + sites, ""))
           .contains("Nothing was changed");
@@ -105,13 +108,14 @@ class MirrorGapsIT {
 
   @Test
   void aPromotionKeepsWhatANewGroupIsOwed() throws IOException {
-    east.admin.ensureCopiers("pay", CopyKind.MIRROR.groupOf(1));
+    holdRetentionOnlyAtTheSource();
     send();
     Process copier = startCopier();
     try {
       Wait.until(() -> assertThat(folder.resolve("copier")).content().contains("mirroring pay"));
       Wait.until(() -> assertThat(laneAt(west).extent().end()).isPositive());
       awaitExpiryOfALaterTopic();
+      assertThat(west.admin.cluster().groups()).as("groups that hold the standby").isEmpty();
       east.admin.ensureGroup("pay", "replay", GroupSettings.DEFAULT);
       Wait.until(() -> assertThat(west.admin.cluster().groups()).isNotEmpty());
     } finally {
@@ -121,6 +125,12 @@ class MirrorGapsIT {
     assertThat(laneAt(west).extent().start())
         .as("the first offset that is left")
         .isEqualTo(laneAt(east).extent().start());
+  }
+
+  /** A stopped mirror's group would not do, since a standby follows it. */
+  private void holdRetentionOnlyAtTheSource() {
+    east.admin.createTopic("pay." + STOPPED_ARCHIVE, 1, TopicSettings.DEFAULT);
+    east.admin.ensureCopiers("pay", STOPPED_ARCHIVE);
   }
 
   /** Nothing holds this one at the source. */
