@@ -30,4 +30,4 @@ Such a read ends with 1 even if it missed nothing. A read with `--to` makes one 
 
 ## Test
 
-`CopiedTopicIT`, and `CopyTimesTest` for checkpoints. `testing/repro/suspects/copies-get-new-times` showed it on real processes.
+`CopiedTopicIT`, and `CopyTimesTest` for checkpoints. In one run of [its script](../../testing/repro/suspects/copies-get-new-times) after the fix, the read still gave 0 of the 100 messages, but ended with 1 and `"gaps":true`.

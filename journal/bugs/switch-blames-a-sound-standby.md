@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`TrackerIT.aSwitchDoesNotBlameTheStandbyForAGroupThatHasSinceBeenSought`, and [its script](../../testing/repro/standbys/switch-blames-a-sound-standby).
+`TrackerIT.aSwitchDoesNotBlameTheStandbyForAGroupThatHasSinceBeenSought`, and [its script](../../testing/repro/standbys/switch-blames-a-sound-standby). In one run of that after the fix, the first switch succeeded, with writes paused for 123 ms.

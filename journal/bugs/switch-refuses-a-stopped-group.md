@@ -23,8 +23,10 @@ The oldest owed message would not do as proof, since slices are copied apart, so
 
 ## Cost
 
-Those reads come before the fence, and count against `--wait`. Messages are compared by their producer, counter and checksum.
+Those reads come before the fence, and count against `--wait`. Messages are compared by their producer, counter and checksum. Their time on a large backlog was not measured.
 
 ## Test
 
 `TrackerIT.aSwitchDoesNotWaitForAGroupWhoseMessagesTheStandbyHas`. `MirrorGapsIT.aSwitchWaitsForAGroupThatIsOwedWhatTheStandbyHasDropped` shows that a true refusal stays.
+
+In one run of [its script](../../testing/repro/standbys/switch-refuses-a-stopped-group) after the fix, West had all 310 messages that East retained, and the switch succeeded, with writes paused for 183 ms.
