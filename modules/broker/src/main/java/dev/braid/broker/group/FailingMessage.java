@@ -25,6 +25,9 @@ final class FailingMessage {
   int earlierAttempts;
   int earlierCounted;
 
+  /** Where its lane ended, if its last attempt ended its worker's handler; or else 0. */
+  long endedHandlerAt;
+
   FailingMessage(SliceSender sender, Failure failure, long now) {
     long claimed = failure.subKey().position();
     this.replayed = sender instanceof ReplaySender;
@@ -41,11 +44,21 @@ final class FailingMessage {
       grant = sender.grant;
     }
     failure = latest;
+    endedHandlerAt = 0;
     rejecters.removeIf(worker -> !isLive(sender.groupLane.members().member(worker), now));
     if (wasLastRejected()) {
       rejecters.add(sender.worker);
     }
     hungWorkers.removeIf(worker -> sender.groupLane.members().member(worker) == null);
+  }
+
+  /** Its worker gave up on it as after a timeout, but reported something else. */
+  void onAbandoned(SliceSender sender, long below) {
+    if (grant == sender.grant
+        && below == failure.offset() + 1
+        && !failure.error().equals(Failure.TIMEOUT)) {
+      endedHandlerAt = sender.groupLane.lane.end();
+    }
   }
 
   boolean wasLastRejected() {

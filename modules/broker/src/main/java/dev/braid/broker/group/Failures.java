@@ -48,6 +48,9 @@ final class Failures {
   /** So is one whose calls are too slow to reach that many in this time. */
   private static final long STUCK_NANOS = Clock.SECOND;
 
+  /** The longest that a message which keeps ending its handler waits for its lane's backlog. */
+  private static final long MOST_YIELD_NANOS = 30 * Clock.SECOND;
+
   /** A worker's call that timed out had messages of this range, all of them below an offset. */
   private record TimedOut(long worker, Range range, boolean replayed, long below) {
     boolean isAheadOf(SliceSender sender) {
@@ -97,6 +100,7 @@ final class Failures {
     sender.onReturn(returned);
     if (returned.timedOutBelow() > sender.nextOffset()) {
       onTimeout(sender, returned.timedOutBelow());
+      of(sender).ifPresent(it -> it.onAbandoned(sender, returned.timedOutBelow()));
     }
     if (sender.successors().isEmpty()) {
       onReturnedUnasked(sender);
@@ -149,12 +153,37 @@ final class Failures {
   /**
    * Whether the sender's next message has hung at least two workers and half of the group, and so
    * is sent to no other until one of those recovers or is replaced. One proves nothing against it.
+   * Or whether it would end its worker's handler before other sub-keys have had their turn.
    */
   boolean isHeldBack(SliceSender sender) {
     return !failing.isEmpty()
         && of(sender)
-            .filter(it -> areEnoughHung(it.hungWorkers) || hidesAHungMessage(sender))
+            .filter(
+                it ->
+                    areEnoughHung(it.hungWorkers)
+                        || hidesAHungMessage(sender)
+                        || yields(sender, it))
             .isPresent();
+  }
+
+  /**
+   * A worker whose handler has ended is leaving, so its slice may have been recalled whole before
+   * the failure was heard of. And only the leader knows whether the other slices have more to come.
+   */
+  private boolean yields(SliceSender sender, FailingMessage message) {
+    if (message.endedHandlerAt == 0) {
+      return false;
+    }
+    return mayIsolate(sender)
+        || (message.failure.attempts() > 1
+            && context.nanos() - sender.createdAt < MOST_YIELD_NANOS
+            && slices.senders().stream().anyMatch(it -> isSoundBelow(it, message.endedHandlerAt)));
+  }
+
+  private boolean isSoundBelow(SliceSender sender, long offset) {
+    return !(sender instanceof ReplaySender || sender instanceof HeldSender)
+        && sender.handled() < offset
+        && of(sender).isEmpty();
   }
 
   /** Workers report no message behind a failing one, so the slice waits until that is isolated. */

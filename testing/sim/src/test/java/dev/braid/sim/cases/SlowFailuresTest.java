@@ -4,6 +4,7 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.client.core.worker.HandlerEndedException;
 import dev.braid.client.core.worker.HandlerLimits;
 import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Delivery;
@@ -105,6 +106,44 @@ class SlowFailuresTest {
 
     assertThat(unhandled(ledger, others)).as("in its children").isZero();
     mendAndClose(shop, ledger);
+  }
+
+  /** Its process leaves, and a busy one may say so before it has reported the failure. */
+  @ParameterizedTest(name = "it leaves {0} ms into a call of 300")
+  @ValueSource(ints = {1, 301})
+  void aMessageThatEndsItsHandlerGoesLastFromTheThirdStart(int leavesAfterMillis) {
+    Shop shop = Shop.byHand(3, 1);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+    Sent bad = shop.producers.getFirst().send("bad", "order");
+    shop.run(1);
+    Traffic others = shop.merchant("shop").ofOneOrder("order").burst(100);
+    shop.run(1);
+    for (int start = 0; start < 3; start++) {
+      startUntilItEnds(shop, ledger, leavesAfterMillis * MILLISECOND);
+    }
+
+    assertThat(ledger.group.handled()).containsAll(others.sends());
+    assertThat(shop.cursorOf(shop.startingLanes.getFirst()).stuck())
+        .singleElement()
+        .asString()
+        .contains("" + bad.id());
+
+    ledger.hire(1, limits(1, 1, TIMEOUT_NANOS), 0, MILLISECOND);
+    shop.run(2);
+    assertThat(ledger.hasHandled(bad)).as("once the program is mended").isTrue();
+    shop.close();
+  }
+
+  private static void startUntilItEnds(Shop shop, Crew ledger, long leavesAfterNanos) {
+    SimWorker worker = shop.cluster.worker(ledger.group, limits(1, 16, 60 * SECOND));
+    worker.delaying(it -> (isBad(it) ? 299 : 50) * MILLISECOND).accepting(it -> !isBad(it));
+    worker.throwing(
+        _ -> {
+          shop.world.after(leavesAfterNanos, worker::leave);
+          return new HandlerEndedException("the program ended", true);
+        });
+    shop.run(15);
+    assertThat(worker.isStopped()).isTrue();
   }
 
   @Test
