@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** How far one query has been read. Readers keep it in step with what they have given. */
@@ -166,9 +167,26 @@ public final class Bookmark {
   /** Whether reads at the cluster have passed the query's last time at every position. */
   boolean hasPassedItsSpan() {
     return query.toMillis() != Query.ALL.toMillis()
-        && archive.isEmpty()
         && !histories.isEmpty()
         && histories.keySet().stream().allMatch(this::isFinishedWith);
+  }
+
+  /**
+   * Whether reads at the cluster have given all that it wants of an archive, up to one manifest.
+   *
+   * @param reach how far that manifest reaches
+   * @param isListed false for a lane that the manifest may have forgotten, with its heirs
+   */
+  public boolean hasGiven(List<Offsets.Row> reach, LongPredicate isListed) {
+    List<Span> wanted =
+        reach.stream()
+            .filter(it -> it.range().overlaps(query.range()))
+            .map(it -> new Span(it.lane(), it.range().intersect(query.range()), 0, it.offset()))
+            .toList();
+    return hasPassedItsSpan()
+        || (!histories.isEmpty()
+            && histories.keySet().stream().allMatch(it -> isFinishedWith(it) || isListed.test(it))
+            && given.ahead(wanted).isEmpty());
   }
 
   void noteHistory(LaneHistory history) {
@@ -211,7 +229,7 @@ public final class Bookmark {
     skippedLanes = true;
   }
 
-  /** The time of day up to which wanted messages may have expired before the first read; or 0. */
+  /** The time of day up to which wanted messages may have expired unread; or 0. */
   public long droppedMillis() {
     return droppedMillis < query.fromMillis() ? 0 : droppedMillis;
   }

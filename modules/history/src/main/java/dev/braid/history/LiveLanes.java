@@ -362,6 +362,13 @@ public final class LiveLanes {
     return locate(lane.lane).map(it -> it.extent.start()).orElse(Offsets.FINISHED);
   }
 
+  /** Asks again. Only the heirs of a retired lane know when it ended. */
+  long droppedMillisNow(Located lane) {
+    return locate(lane.lane)
+        .map(this::droppedMillis)
+        .orElseGet(() -> new LiveLanes(admin, topic.name(), query).droppedMillis());
+  }
+
   private static <T> Optional<T> unlessExpired(Supplier<T> call) {
     try {
       return Optional.of(call.get());

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * Reads a query's messages from a running cluster, lane by lane and parents first, so each sub-key
@@ -60,17 +61,17 @@ public final class LiveReader {
       return true;
     } else if (archive.isPresent() && !awaitAncestors(archive.get())) {
       return false;
-    } else if (archive.isEmpty()) {
-      skipAncestors(isNew);
     }
+    List<Long> older = archive.isEmpty() ? skipAncestors(isNew) : List.of();
     lanes.requireHistoryOf(bookmark);
     if (isNew) {
       bookmark.noteDropped(lanes.droppedMillis());
       all.forEach(it -> pass(it, it.extent().start()));
     }
     lanes.retiredEnds().forEach(bookmark::noteRetired);
-    lanes.retiredWithNoEnd().forEach(bookmark::noteRetired);
-    lanes.absentAncestors().forEach(it -> given.raise(it, Range.ALL, Offsets.FINISHED));
+    Stream.concat(lanes.retiredWithNoEnd(), older.stream()).forEach(bookmark::noteRetired);
+    Stream.concat(lanes.absentAncestors(), older.stream())
+        .forEach(it -> given.raise(it, Range.ALL, Offsets.FINISHED));
     for (LiveLanes.Located lane : all) {
       LaneExtent extent = lane.extent();
       bookmark.noteHistory(new Bookmark.LaneHistory(lane.id(), extent.history()));
@@ -83,7 +84,8 @@ public final class LiveReader {
     return all.stream().allMatch(this::read);
   }
 
-  private void skipAncestors(boolean isNew) {
+  /** Returns the lanes that it has reported, and that no lane names. */
+  private List<Long> skipAncestors(boolean isNew) {
     Set<String> missing = new LinkedHashSet<>();
     for (LiveLanes.Located child : lanes.parentsFirst()) {
       List<String> unread = unreadBefore(child);
@@ -92,27 +94,30 @@ public final class LiveReader {
         bookmark.noteSkippedLanes();
       }
     }
-    if (!isNew) {
-      missing.forEach(receiver::onMissing);
-      if (!missing.isEmpty()) {
-        reportOlderAncestors();
-      }
+    if (isNew || missing.isEmpty()) {
+      return List.of();
     }
+    missing.forEach(receiver::onMissing);
+    bookmark.noteDropped(lanes.droppedMillis());
+    return reportOlderAncestors();
   }
 
   /** A lane knows only its nearest ancestors that had messages. Those may hide others. */
-  private void reportOlderAncestors() {
+  private List<Long> reportOlderAncestors() {
     List<Long> seen = bookmark.claims().map(StampedOffset::lane).distinct().sorted().toList();
-    Set<Long> nearest = lanes.retiredEnds().keySet();
-    if (nearest.stream().allMatch(it -> seen.contains(it) || bookmark.isFinishedWith(it))) {
-      return;
+    List<Long> nearest =
+        Stream.concat(lanes.retiredEnds().keySet().stream(), lanes.retiredWithNoEnd()).toList();
+    List<Long> older =
+        seen.stream()
+            .filter(it -> lanes.isAbsent(it) && !nearest.contains(it))
+            .filter(it -> !bookmark.isFinishedWith(it))
+            .toList();
+    older.forEach(
+        it -> receiver.onMissing(restOf(it, bookmark.query().range()) + ", if it had any"));
+    if (!nearest.stream().allMatch(it -> seen.contains(it) || bookmark.isFinishedWith(it))) {
+      receiver.onMissing("any messages of other lanes that came and went since the last read");
     }
-    for (long lane : seen) {
-      if (lanes.isAbsent(lane) && !nearest.contains(lane) && !bookmark.isFinishedWith(lane)) {
-        receiver.onMissing(restOf(lane, bookmark.query().range()) + ", if it had any");
-      }
-    }
-    receiver.onMissing("any messages of other lanes that came and went since the last read");
+    return older;
   }
 
   private String restOf(long lane, Range wanted) {
@@ -193,6 +198,7 @@ public final class LiveReader {
         continue;
       } else if (page.isEmpty()) {
         receiver.onMissing(new Span(lane.id(), Range.ALL, from, to).toString());
+        bookmark.noteDropped(lanes.droppedMillisNow(lane));
       } else if (!give(lane, page.get())) {
         return false;
       }

@@ -147,6 +147,51 @@ class RetiredLaneTest implements Receiver {
   }
 
   @Test
+  void itNamesOnceAParentInWhichItStoppedShort() {
+    LaneInfo grandchild = lane(3, 0, Range.ALL.end(), 2, CHILD.id());
+    var between = new LaneExtent.Earlier(CHILD.id(), Range.ALL, 20);
+    bookmark.bindTo(view().clusterId(), PARENT.topic());
+    bookmark.given().raise(PARENT.id(), Range.ALL, 10);
+    bookmark.noteRead(new StampedOffset(CHILD.id(), 0, STAMP, false));
+
+    read(Map.of(grandchild, child(Optional.of(List.of(between)))));
+    var later = new LaneExtent.Earlier(grandchild.id(), Range.ALL, 5);
+    read(Map.of(lane(4, 0, Range.ALL.end(), 3, 3L), child(Optional.of(List.of(later)))));
+
+    assertThat(missing)
+        .containsOnlyOnce(
+            "lane 2, offsets 0 to 19",
+            "lane 1, offsets from 10, if it had any",
+            "lane 3, offsets 0 to 4");
+  }
+
+  @Test
+  void itClaimsOnlyWhatFollowsAGap() {
+    var earlier = childAfter(200).earlier();
+    var child = new LaneExtent(0, 0, 0, 0, 5_000, 0, false, List.of(), 0, earlier, List.of());
+
+    read(Map.of(PARENT, parent(100, STAMP)));
+    read(Map.of(CHILD, child));
+    read(Map.of(CHILD, child));
+
+    assertThat(missing).hasSize(1);
+    assertThat(bookmark.droppedMillis()).isEqualTo(5_000);
+  }
+
+  @Test
+  void itHasGivenWhatAnArchiveHadOnlyIfItIsBehindInNoLane() {
+    List<Offsets.Row> had = List.of(new Offsets.Row(PARENT.id(), Range.ALL, 100));
+    List<Offsets.Row> more = List.of(new Offsets.Row(PARENT.id(), Range.ALL, 101));
+    assertThat(bookmark.hasGiven(List.of(), _ -> true)).as("before any read").isFalse();
+
+    read(Map.of(PARENT, parent(100, STAMP)));
+
+    assertThat(bookmark.hasGiven(had, _ -> true)).isTrue();
+    assertThat(bookmark.hasGiven(more, _ -> true)).isFalse();
+    assertThat(bookmark.hasGiven(List.of(), _ -> false)).as("in a forgotten lane").isFalse();
+  }
+
+  @Test
   void itMissesNothingThatWasSavedAfterItsSpan() {
     bookmark = new Bookmark(new Query(Optional.empty(), Optional.empty(), 0, 1_000));
     var idle =

@@ -46,7 +46,7 @@ public final class ArchiveReader {
   }
 
   static boolean read(Archive archive, Manifest newest, Bookmark bookmark, Receiver receiver) {
-    passExpired(archive.expired(), newest.start(), bookmark, receiver);
+    passExpired(archive, newest, bookmark, receiver);
     if (bookmark.manifest() > newest.number() + (bookmark.inManifest() == 0 ? 1 : 0)) {
       throw new IllegalArgumentException(
           "the bookmark is beyond the end of " + archive + ", which may be an old copy");
@@ -74,7 +74,9 @@ public final class ArchiveReader {
   }
 
   private static void passExpired(
-      Archive.Expired expired, Manifest.Start start, Bookmark bookmark, Receiver receiver) {
+      Archive archive, Manifest newest, Bookmark bookmark, Receiver receiver) {
+    Archive.Expired expired = archive.expired();
+    Manifest.Start start = newest.start();
     boolean isNew = bookmark.bindTo(start.identity().clusterId(), start.identity().topic());
     if (isNew) {
       bookmark.noteDropped(Math.max(start.droppedMillis(), expired.newestMillis()));
@@ -86,11 +88,26 @@ public final class ArchiveReader {
     }
     bookmark.bindToArchive(start.identity().id());
     if (bookmark.manifest() < expired.manifests()) {
-      if (!isNew && expired.newestMillis() >= bookmark.query().fromMillis()) {
+      if (!isNew
+          && expired.newestMillis() >= bookmark.query().fromMillis()
+          && !hasGivenBefore(expired.manifests(), archive, newest, bookmark)) {
         receiver.onMissing("manifests " + bookmark.manifest() + " to " + (expired.manifests() - 1));
+        bookmark.noteDropped(expired.newestMillis());
       }
       bookmark.moveTo(expired.manifests(), 0);
     }
+  }
+
+  /** Whether the cluster gave it all that it wants of the manifests before one that is left. */
+  private static boolean hasGivenBefore(
+      long number, Archive archive, Manifest newest, Bookmark bookmark) {
+    if (number > newest.number()) {
+      return false; // An expiry has overtaken this read.
+    }
+    Manifest oldest = archive.manifest(number, newest);
+    return bookmark.hasGiven(
+        oldest.archived(),
+        it -> oldest.topic().listed().contains(it) || newest.topic().listed().contains(it));
   }
 
   private boolean give(Read read) {
