@@ -121,7 +121,9 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
       return;
     }
     processes.close();
-    braid.close();
+    if (braid != null) {
+      braid.close();
+    }
     for (LocalNode node : processes.nodes()) {
       List<String> lines = Files.readAllLines(node.log());
       ExpectedFailure.check(

@@ -151,7 +151,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public void awaitReady() {
-    nodes.forEach(node -> node.awaitReady(READY_WAIT));
+    nodes.forEach(node -> node.awaitReady(READY_WAIT, nodes()));
   }
 
   /** SIGTERM to all at once. */

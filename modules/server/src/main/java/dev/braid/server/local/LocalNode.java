@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +34,7 @@ public final class LocalNode {
   private final Address address;
   private final Launch launch;
   private volatile ProcessHandle process;
+  private volatile Process child;
   private volatile long logBytesAtStart;
 
   LocalNode(int id, Path folder, Address address, Launch launch) {
@@ -84,7 +86,8 @@ public final class LocalNode {
     environment.put("CLASSPATH", launch.classpath());
     try {
       logBytesAtStart = log().toFile().length();
-      process = builder.start().toHandle();
+      child = builder.start();
+      process = child.toHandle();
       Files.writeString(folder.resolve("pid"), process.pid() + "\n");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -93,22 +96,43 @@ public final class LocalNode {
 
   /** Waits until it serves. If it dies or is late, the exception holds the end of its log. */
   public void awaitReady(Duration limit) {
+    awaitReady(limit, List.of(this));
+  }
+
+  /** The same, but it tells of all these nodes, since it may be waiting for any of them. */
+  void awaitReady(Duration limit, List<LocalNode> cluster) {
     long deadline = System.nanoTime() + limit.toNanos();
-    while (!logSinceStart().contains("node " + id + " " + Server.READY)) {
-      boolean ended = process().isEmpty();
-      if (ended || System.nanoTime() - deadline > 0) {
-        List<String> lines = logSinceStart().lines().toList();
-        int from = Math.max(0, lines.size() - LOG_LINES_IN_ERRORS);
+    while (!wasReady()) {
+      List<LocalNode> failed = cluster.stream().filter(LocalNode::hasFailedToStart).toList();
+      if (!failed.isEmpty() || System.nanoTime() - deadline > 0) {
         throw new IllegalStateException(
-            "node %d %s. The end of %s:%n%s"
-                .formatted(
-                    id,
-                    ended ? "has ended" : "is not ready in time",
-                    log(),
-                    String.join("\n", lines.subList(from, lines.size()))));
+            (failed.isEmpty() ? cluster : failed)
+                .stream().map(LocalNode::describe).collect(Collectors.joining("\n")));
       }
       LockSupport.parkNanos(POLL.toNanos());
     }
+  }
+
+  private boolean wasReady() {
+    return logSinceStart().contains("node " + id + " " + Server.READY);
+  }
+
+  private boolean hasFailedToStart() {
+    return process().isEmpty() && !wasReady();
+  }
+
+  private String describe() {
+    String state =
+        process().isEmpty() ? "has ended" + status() : wasReady() ? "runs" : "is not ready in time";
+    List<String> lines = logSinceStart().lines().toList();
+    int from = Math.max(0, lines.size() - LOG_LINES_IN_ERRORS);
+    return "node %d %s. The end of %s:%n%s"
+        .formatted(id, state, log(), String.join("\n", lines.subList(from, lines.size())));
+  }
+
+  /** A node that is killed logs nothing. Only the process that started it learns its status. */
+  private String status() {
+    return child == null ? "" : " with status " + child.onExit().join().exitValue();
   }
 
   /** SIGKILL. Returns once the process has gone. */
