@@ -21,3 +21,23 @@ The first guesses were the fuzzer's random seed, and the proxy that must see a b
 - **The simulations starved everything else.** Three of their classes each use every core. They now run at the lowest priority, which cannot change their results.
 
 A failed run now ends with the names and messages of its failed tests.
+
+## A node that vanished as it started
+
+In one run, `OldFoldersIT` failed with "node 1 is not ready in time". Node 1's log showed that node 2 refused every dial from the second second on.
+Nodes 1 and 3 were right to wait: after a restart of all three, each [needs both others' testimony](restarted-replicas.md). Node 2's log was not kept, so **its cause is inferred, and not proven.** A model looked into it.
+
+| guess | what was found |
+| --- | --- |
+| The node crashes on an old folder, or at a new address | 0 of 55 starts of that sample failed, on four busy cores, half of them staggered |
+| Another test took its port | `Ports` holds it, and no script's fixed port was that one |
+| `LocalNode` took the killed process for alive again, and never started another | 0 of 1,500 killed processes seemed to come back |
+| Another test killed it | Shown to be possible, as follows |
+
+- **Scripts killed by IDs that were long dead.** A script keeps its nodes' process IDs, and kills them all as it ends, even those of nodes that refused to start minutes before.
+  Linux has only 32,768 IDs here, threads take them too, and a signal to a thread's ID kills its whole process. `healthy-after-a-failed-restart.sh` killed a bystander in which a thread had been given such an ID, 152 s after its node had ended.
+  The scripts' `kill` now reaches only what they started (`signals.bash`). Namespaces for IDs were the other way, but the JVM and libfaketime name shared files by them.
+- **Scripts had fixed ports among those that `Ports` gives to other tests,** and reserved none. No failure was traced to that. `Script` now gives each its own, from 61,000.
+- **The failure named the wrong node.** A wait for a cluster now ends as soon as any node has ended before it was ready, with that node's status and log. A wait that runs out shows every node's log.
+
+`HarnessIT` tests the first and the last.

@@ -1,6 +1,7 @@
 # What the scripts share: nodes on loopback, and commands to them. Set first_port, and source this
 # with the script's arguments, which are the checkout and the case.
 source "$(dirname "${BASH_SOURCE[0]}")/output.bash"
+source "$(dirname "${BASH_SOURCE[0]}")/signals.bash"
 set -u
 braid=$(readlink -f "${1:?give the checkout}")/braid case=${2:-trigger} port=${PORT:-$first_port}
 work=$(mktemp -d) pid=()

@@ -5,6 +5,7 @@ if [[ -z ${INSIDE:-} ]]; then
   INSIDE=1 exec unshare --net --mount bash "$0" "$@"
 fi
 ip link set lo up || exit 2
+unset PORT
 first_port=7400
 source "$(dirname "$0")/cluster.bash"
 scripts=$(dirname "$(readlink -f "$0")")

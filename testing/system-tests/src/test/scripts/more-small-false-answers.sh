@@ -12,6 +12,7 @@
 # The control does all four without their triggers. Ends with 1 if the answer is wrong, 0 if not, and 2 if
 # it could not tell. It uses the port PORT (24500).
 source "$(dirname "${BASH_SOURCE[0]}")/output.bash"
+source "$(dirname "${BASH_SOURCE[0]}")/signals.bash"
 set -u
 braid=$(readlink -f "${1:?give the checkout}")/braid case=${2:?give the case} port=${PORT:-24500} load=
 work=$(mktemp -d) && cd "$work" || exit 2

@@ -13,6 +13,7 @@
 # Ends with 0 if every acknowledged message is delivered, 1 if not, and 2 if the set-up failed.
 # It needs root and iproute2, and runs in namespaces of its own.
 source "$(dirname "${BASH_SOURCE[0]}")/output.bash"
+source "$(dirname "${BASH_SOURCE[0]}")/signals.bash"
 set -uo pipefail
 [[ ${INSIDE:-} ]] || INSIDE=1 exec unshare --net --pid --mount-proc --kill-child bash "$0" "$@"
 braid=$(readlink -f "${1:?give the checkout}")/braid mode=${2:-trigger}

@@ -11,6 +11,7 @@
 #
 # Ends with 0 if it does, 1 if not, and 2 if the set-up failed. It uses 5 ports from PORT (21300).
 source "$(dirname "${BASH_SOURCE[0]}")/output.bash"
+source "$(dirname "${BASH_SOURCE[0]}")/signals.bash"
 set -uo pipefail
 braid=$(readlink -f "${1:?give the checkout}")/braid mode=${2:-topic} port=${PORT:-21300}
 work=$(mktemp -d)

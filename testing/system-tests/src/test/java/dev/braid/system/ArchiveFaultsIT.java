@@ -54,7 +54,9 @@ class ArchiveFaultsIT {
   @AfterEach
   void stopCopiers() {
     for (Process copier : copiers) {
-      copier.descendants().forEach(ProcessHandle::destroyForcibly);
+      if (copier.isAlive()) { // Or its ID may be another test's by now.
+        copier.descendants().forEach(ProcessHandle::destroyForcibly);
+      }
       copier.destroyForcibly().onExit().join();
     }
   }
