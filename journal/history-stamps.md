@@ -47,7 +47,7 @@ and the raise of the format.
 | A dead letter | Its producer has 32 bits of its message's stamp. The writing leader's stamp would store letters twice at each failover |
 | A standby | Each watermark keeps 32 bits of its stamp. A copy that reaches one and disagrees is refused, in the commit that would store it |
 | An archive | Its copier is a worker, so new messages reach the keeper as repeats, and `Repeats` looks for each in the archive. A manifest has its offsets' stamps, for readers |
-| A bookmark | It keeps a `StampedOffset` for each lane, which also says whether the lane was sealed there. So a seal needs no stamp |
+| A bookmark | It keeps a `StampedOffset` for each lane, which also says whether the lane was sealed there. So a seal needs no stamp. Once that lane is retired, [its children's births](bugs/bookmark-passes-a-second-seal.md) tell one seal from another |
 
 ## Options
 

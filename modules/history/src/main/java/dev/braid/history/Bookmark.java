@@ -38,7 +38,24 @@ public final class Bookmark {
       @Since(5) List<StampedOffset> archived,
       @Since(5) List<LaneHistory> histories) {}
 
-  public record LaneHistory(long lane, List<HistoryStamp> rows) {}
+  /** A row before the first offset has the time of the lane's birth in place of a stamp. */
+  public record LaneHistory(long lane, List<HistoryStamp> rows) {
+    private static final long BIRTH = -1;
+
+    static LaneHistory of(LiveLanes.Located lane) {
+      var birth = new HistoryStamp(BIRTH, lane.extent().bornMillis());
+      return new LaneHistory(
+          lane.id(), Stream.concat(Stream.of(birth), lane.extent().history().stream()).toList());
+    }
+
+    private List<HistoryStamp> stamps() {
+      return rows.stream().dropWhile(it -> it.offset() == BIRTH).toList();
+    }
+
+    private boolean mayBeBornAt(long millis) {
+      return rows.stream().noneMatch(it -> it.offset() == BIRTH && it.stamp() != millis);
+    }
+  }
 
   private final Query query;
   private final Offsets given;
@@ -193,6 +210,14 @@ public final class Bookmark {
     histories.put(history.lane, history);
   }
 
+  /** The read that finds a lane's end also finds its children. So any other is of a later seal. */
+  boolean hasPassedAnotherSeal(long parent, LiveLanes.Located child) {
+    LaneHistory seen = histories.get(child.id());
+    return read.containsKey(parent)
+        && read.get(parent).sealed()
+        && (seen == null || !seen.mayBeBornAt(child.extent().bornMillis()));
+  }
+
   /** Throws if the cluster gave it another message than this archived one, or ended before it. */
   public void requireSameAs(StampedOffset copied) {
     StampedOffset own = read.get(copied.lane());
@@ -200,7 +225,7 @@ public final class Bookmark {
     if (own != null
         && (copied.next() > own.next()
             ? own.sealed()
-            : history != null && copied.contradicts(history.rows))) {
+            : history != null && copied.contradicts(history.stamps()))) {
       throw new IllegalStateException(
           "the cluster has gone back, so the archive has other messages of lane "
               + own.lane()

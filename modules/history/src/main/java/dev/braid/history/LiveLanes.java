@@ -312,7 +312,15 @@ public final class LiveLanes {
             .filter(it -> !it.extent.closed() && query.toMillis() == Query.ALL.toMillis())
             .map(Located::id)
             .filter(bookmark::isFinishedWith);
-    Optional<Long> reopened = Stream.concat(changed, open).findFirst();
+    // A retired lane has left no stamps, so an equal end proves nothing.
+    Stream<Long> sealedAgain =
+        located.values().stream()
+            .filter(this::lacksAParent)
+            .flatMap(
+                child ->
+                    child.lane.parents().stream()
+                        .filter(it -> isAbsent(it) && bookmark.hasPassedAnotherSeal(it, child)));
+    Optional<Long> reopened = Stream.concat(Stream.concat(changed, open), sealedAgain).findFirst();
     if (reopened.isPresent()) {
       throw goneBack(reopened.get(), "other messages");
     }

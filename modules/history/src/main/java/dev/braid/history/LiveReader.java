@@ -74,7 +74,7 @@ public final class LiveReader {
         .forEach(it -> given.raise(it, Range.ALL, Offsets.FINISHED));
     for (LiveLanes.Located lane : all) {
       LaneExtent extent = lane.extent();
-      bookmark.noteHistory(new Bookmark.LaneHistory(lane.id(), extent.history()));
+      bookmark.noteHistory(Bookmark.LaneHistory.of(lane));
       if (extent.from() > extent.start()
           || extent.droppedMillis() < bookmark.query().fromMillis()) {
         pass(lane, extent.from());

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.Admin;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.HistoryStamps;
@@ -110,15 +109,32 @@ class RetiredLaneTest implements Receiver {
   }
 
   /** Its child was born at another time, so the lane was sealed twice. */
-  @Test
-  @KnownBug(value = "reopened-lane-expires-unreported", failure = "to raise a throwable")
-  void orHasBeenRetiredWithAsManyOfAnotherHistory() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void orHasBeenRetiredWithAsManyOfAnotherHistory(boolean childKnowsEnd) {
     passRetirementAt(100);
-    var earlier = childAfter(100).earlier();
+    var earlier = childAfter(100).earlier().filter(_ -> childKnowsEnd);
 
     assertRefused(
         Map.of(
             CHILD, new LaneExtent(0, 0, 0, 0, 5_000, 0, false, List.of(), 0, earlier, List.of())));
+  }
+
+  @Test
+  void orHasBeenRetiredWithAnotherChild() {
+    passRetirementAt(100);
+
+    assertRefused(Map.of(lane(3, 0, Range.ALL.end(), 1, PARENT.id()), childAfter(100)));
+  }
+
+  @Test
+  void itGoesOnThroughGenerationsThatCameAndWentEmpty() {
+    read(Map.of(PARENT, parent(100, STAMP, CHILD), CHILD, childAfter(100)));
+    read(Map.of(CHILD, childAfter(100)));
+    read(Map.of(lane(3, 0, Range.ALL.end(), 2, CHILD.id()), childAfter(100)));
+    read(Map.of(lane(5, 0, Range.ALL.end(), 4, 4L), childAfter(100)));
+
+    assertThat(missing).isEmpty();
   }
 
   @Test

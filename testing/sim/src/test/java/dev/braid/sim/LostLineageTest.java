@@ -4,9 +4,13 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimAdmin;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -84,6 +88,31 @@ class LostLineageTest {
 
     rollback.assertThatAllIsDelivered("orders");
     assertThat(cluster.marks()).containsKey("controller.strays_listed");
+  }
+
+  /** Once the lane is retired, a bookmark has only its child to ask. */
+  @Test
+  @KnownBug(value = "reopened-lane-expires-unreported", failure = "the ends that the child knows")
+  void aSurvivingChildLearnsWhereItsReopenedParentEnded() {
+    LaneInfo lane = laneOfForgetfulLog();
+    LaneInfo child = admin.move(lane.id(), rollback.intactLogs().getLast());
+    stopTheOthers();
+    rollback.goBack();
+    cluster.world().runFor(5 * SECOND);
+    rollback.send("orders", List.of(forgetful));
+    others.forEach(SimNode::start);
+    cluster.world().runFor(15 * SECOND);
+
+    LaneExtent parent = extentOf(lane);
+    assertThat(parent.closed()).isTrue();
+    assertThat(parent.end()).isPositive();
+    assertThat(extentOf(child).earlier().orElseThrow())
+        .as("the ends that the child knows")
+        .contains(new LaneExtent.Earlier(lane.id(), lane.range(), parent.end()));
+  }
+
+  private LaneExtent extentOf(LaneInfo lane) {
+    return admin.call(new Operation.LocateTimes(lane.id(), 0, 0), Result.Extent.class).extent();
   }
 
   private LaneInfo laneOfForgetfulLog() {
