@@ -25,6 +25,7 @@ A log keeps 65,536 of them, and has four reads in flight. It holds no append mea
 Memory may prove that a record is there, but not that it is absent. The first form trusted it, and told a replay after a forced promotion "not written" of a row that the mirror had copied.
 The second took a lower number for proof of absence, since a producer's numbers rise in a lane. They do not where a mirror or a restore has interleaved several lanes.
 So a search now ends at a lower number only if the log's memory also says that another message has its number, after the first that it stored itself. Otherwise it reads all that is retained, and in a trimmed lane the answer is "unknown".
+That made every skip unknown in a topic older than its retention. So memory of a skip [is trusted again](bugs/skip-is-unknown-in-an-old-topic.md), where the log knows that no copy or dropped name can belie it.
 
 ## What is left
 

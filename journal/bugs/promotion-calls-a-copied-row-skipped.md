@@ -25,7 +25,7 @@ A search for a number that seems to have been skipped no longer ends at a lower 
 
 ## Cost
 
-No format changes. In a lane that is long or has been trimmed, a skipped row fails as unknown, saying that it seems to have been skipped. Nothing records which lanes have had copies.
+No format changes. In a lane that is long or has been trimmed, a skipped row fails as unknown, saying that it seems to have been skipped. A topic that is known to have had no copies [has since been spared that](skip-is-unknown-in-an-old-topic.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # skip-is-unknown-in-an-old-topic
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -21,8 +21,28 @@ named-producers.md admits it, but no bug lists it. [broken-numbering-goes-unnoti
 `NumberedAppends.compare` lets a search end at a lower number only if memory says `DIFFERENT`. For a skipped row it says `ABSENT`, so the search reads all that is retained. `NumberScan.compare` then says `UNLIKELY` of any trimmed lane, and `answerDuplicate` makes that a plain rejection.
 That caution is for rows that a mirror or a restore copied in, but it is applied to topics that never had either. By reading, a gateway makes it `UNAVAILABLE`, so a Python or TypeScript producer retries until its deadline.
 
-No fix was tried.
+## Fix
+
+A leader's memory of a skip is true unless the name had earlier records of which no watermarks tell. So the leader now answers from memory, with no search, if it knows that the topic has none (`NumberedAppends.knowsEveryName`).
+
+| such records may come from | how the leader knows |
+| --- | --- |
+| format 4, which dropped silent names and made no marks for copies | The directory records a topic's creation only in format 5 |
+| a spare name that was dropped for room | The trim leaves a *lapse*: one row for the topic, which follows its lanes as watermarks do |
+| another site, where they expired before they were copied | A log notes a lapse when it adopts a standby, or a topic that is being restored |
+| copies after a rollback, whose watermarks come with their lane's merge | Another open lane overlaps this one |
+
+In those cases it searches as before, and [may answer "unknown"](skip-is-unknown-where-names-were-dropped.md).
+
+| option | why not |
+| --- | --- |
+| Trust memory always, as a5a6928b does | It [calls a stored row skipped](promotion-calls-a-copied-row-skipped.md) |
+| Trust it in a lane that has had no copies | A name may have been dropped, and a retired ancestor may have had copies |
+
+## Cost
+
+In format 5, a log's checkpoint has one more row for each topic with a lapse. Each seal of a restored topic is followed by a transfer of names, even if it has none. That was not timed.
 
 ## Test
 
-[Its script](../../testing/repro/record/skip-is-unknown-in-an-old-topic), with `Rows.java`.
+`SkippedRowsTest`, `SilentNamesTest`, and [its script](../../testing/repro/record/skip-is-unknown-in-an-old-topic), with `Rows.java`. No test has a skip beside a rollback's copies.

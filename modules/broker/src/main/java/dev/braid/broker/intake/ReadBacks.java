@@ -214,14 +214,14 @@ final class ReadBacks {
     }
 
     /**
-     * A switch vouches for the numbers that it carries. An inferred mark may pass a record that
-     * never came, if a copy of a copy stopped between interleaved records.
+     * A name that began at another site may have had records that no lane here ever had. An
+     * inferred mark may pass one that never came, if a copy of a copy stopped between interleaved
+     * records.
      */
     Comparison beforeTheLanes(Append append, boolean hasLower) {
-      if (beganElsewhere && !isInferred) {
-        return Comparison.UNKNOWN;
-      } else if (hasEveryAncestor
-          && (!isInferred || context.lanes().namedProducers().wasSkippedHere(append))) {
+      if (hasEveryAncestor
+          && (!beganElsewhere
+              || (isInferred && context.lanes().namedProducers().wasSkippedHere(append)))) {
         return Comparison.ABSENT;
       }
       return hasLower ? Comparison.UNLIKELY : Comparison.UNKNOWN;

@@ -81,6 +81,7 @@ public final class SpareNames {
       long producer = most.oldestFirst.remove();
       most.bytes -= table.get(most.topic, producer).heapBytes();
       table.remove(most.topic, producer);
+      table.noteLapse(most.topic);
       topics.add(most);
     }
   }
@@ -93,7 +94,7 @@ public final class SpareNames {
     OfTopic(WatermarkTable table, int topic) {
       this.topic = topic;
       table.of(topic).entrySet().stream()
-          .filter(it -> it.getValue().isSpare())
+          .filter(it -> it.getValue().isSpare() && !it.getValue().isLapse())
           .sorted(Comparator.comparingLong(it -> it.getValue().expiresAtMillis()))
           .forEachOrdered(
               it -> {

@@ -24,6 +24,9 @@ public final class WatermarkTable {
    */
   public record Page(int topic, byte[] rows, long next) {}
 
+  /** The last, so that a transfer which misses a name that is dropped meanwhile gets its lapse. */
+  private static final long LAPSE_KEY = Long.MAX_VALUE;
+
   /** Producers are sorted, so that they can be paged through while they change. */
   private final Map<Integer, NavigableMap<Long, Watermarks>> topics = new TreeMap<>();
 
@@ -39,6 +42,18 @@ public final class WatermarkTable {
 
   public boolean knows(int topic, long producer) {
     return get(topic, producer) != null;
+  }
+
+  /**
+   * Notes for good that the topic may have had records of which no watermarks tell. The note is a
+   * row, so it follows the topic's lanes into other logs, and is in checkpoints.
+   */
+  void noteLapse(int topic) {
+    merge(topic, LAPSE_KEY, Watermarks.LAPSE);
+  }
+
+  public boolean hasLapse(int topic) {
+    return knows(topic, LAPSE_KEY);
   }
 
   boolean knows(int topic) {

@@ -46,6 +46,10 @@ record Watermarks(
   /** The digest of that first, if only copied records told of the name. */
   private static final int INFERRED = 1;
 
+  /** They cover nothing: see {@link WatermarkTable#noteLapse}. */
+  static final Watermarks LAPSE =
+      new Watermarks(SpareNames.OWNER, 0, ELSEWHERE, 2, 0, Range.ALL.end(), 0, true, List.of());
+
   /** It is added to the expiry of lasting ones as they are written, which no other comes near. */
   private static final long LASTING_MILLIS = 1L << 50;
 
@@ -115,8 +119,13 @@ record Watermarks(
     return first == ELSEWHERE;
   }
 
+  boolean isLapse() {
+    return beganElsewhere() && firstDigest == LAPSE.firstDigest && marks.isEmpty();
+  }
+
+  /** A topic has at most one lapse, which no trim can free, so that counts as nothing. */
   int heapBytes() {
-    return PRODUCER_BYTES + MARK_BYTES * marks.size();
+    return isLapse() ? 0 : PRODUCER_BYTES + MARK_BYTES * marks.size();
   }
 
   boolean mayHaveStoredIn(Range range) {

@@ -46,6 +46,24 @@ class SilentNamesTest {
   }
 
   @Test
+  void aDroppedNameLeavesALapseForGoodWhichGoesWithEveryRange() {
+    send(0, MAX_MEMORY_MILLIS, 5);
+    pass(MAX_MEMORY_MILLIS);
+    assertThat(names.table().hasLapse(LANE.topic())).isFalse();
+    for (int i = 0; i < 2; i++) {
+      SpareNames.trim(names.table(), 0);
+      pass(50 * MAX_MEMORY_MILLIS);
+    }
+
+    var child = new WatermarkTable();
+    var page = names.table().export(LANE.topic(), Range.ALL.part(2, 7), 0, 10, nowMillis);
+    child.merge(LANE.topic(), child.newsIn(page, _ -> true), 0);
+    assertThat(child.hasLapse(LANE.topic())).isTrue();
+    assertThat(child.bytes()).isZero();
+    assertThat(StandbyLanes.ofNamedProducers(page)).isEmpty();
+  }
+
+  @Test
   void aGatewaysSessionIsDropped() {
     send(0, 20_000, 5);
     pass(20_000);

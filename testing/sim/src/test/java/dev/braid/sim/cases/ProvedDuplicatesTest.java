@@ -159,8 +159,7 @@ class ProvedDuplicatesTest {
     sendAllBut50("outbox");
     NamedCopy prompt = copy("outbox");
     prompt.isReplaying = true;
-    assertThat(prompt.sendRows(50, 51)).containsExactly(UNKNOWN);
-    assertThat(prompt.complaint).contains("seems to have been skipped");
+    assertThat(prompt.sendRows(50, 51)).containsExactly(CONFLICT);
 
     admin.move(lane.id(), lane.log() % 3 + 1);
     NamedCopy late = copy("outbox");

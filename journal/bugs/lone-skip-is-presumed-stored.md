@@ -1,0 +1,29 @@
+# lone-skip-is-presumed-stored
+
+- Status: open
+- Class: Loss
+- Found by: a model, by reading what is left of [fresh-skip-is-presumed-stored](fresh-skip-is-presumed-stored.md). It has been shown only in the simulator
+
+## How it showed
+
+A topic has 60 lanes, and another producer's messages have expired in them. A named producer stores rows 0 to 39, each for another order, but skips one. It then sends that row with `replaying`, and gets `PRESUMED_DUPLICATE`. The row was never stored, and none of its name's rows has expired.
+
+It takes a producer that breaks the second rule of numbering, and either `replaying` or a5a6928b's Java client, which always behaves as if that were set. Other clients fail the send as unknown.
+
+## Cause
+
+A search suspects a skip only if it finds a lower number of the name in the row's lane or its ancestors. Here there is none, and the lane has been trimmed. The name's floor has passed the row, so the watermarks no longer say how far it had got in that lane.
+
+## Why it is open
+
+No fix was built. These were weighed.
+
+| option | why not |
+| --- | --- |
+| Never presume | A released client's honest replay of expired rows would fail for good |
+| Look for a lower number in every lane of the topic | Each honest replay of expired rows would read the whole topic, and fail wherever one lane retains more than another |
+| Keep each name's highest number in each lane, even below its floor | It would tell a lane that never had a higher row. But a name would take a mark for every lane, and a skip below a later row would still be presumed |
+
+## Test
+
+`SkippedRowsTest.aSkippedRowIsNotPresumedInALaneThatHasNoLowerOne`.

@@ -1,0 +1,165 @@
+package dev.braid.sim.cases;
+
+import static dev.braid.protocol.port.Clock.SECOND;
+import static dev.braid.protocol.wire.NumberOutcome.PRESUMED_DUPLICATE;
+import static dev.braid.protocol.wire.NumberOutcome.STORED;
+import static dev.braid.sim.cases.NamedCopy.message;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.broker.Tuning;
+import dev.braid.client.SendException;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.log.LogSettings;
+import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.Identities;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.StandbyWrite;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
+import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Result;
+import dev.braid.sim.cluster.SimAdmin;
+import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a skipped number is told in a topic that lacks its oldest messages. */
+class SkippedRowsTest {
+  private static final String TOPIC = "payments";
+  private static final String STANDBY = TopicRole.STANDBY.nameOf(TOPIC, 1);
+  private static final TopicSettings BRIEF =
+      new TopicSettings(10_000, TopicSettings.UNLIMITED, false, TopicSettings.UNLIMITED, 64 << 20);
+  private static final SendException.Outcome UNKNOWN = SendException.Outcome.UNKNOWN;
+  private static final SendException.Outcome CONFLICT = SendException.Outcome.NOT_WRITTEN;
+
+  private SimCluster cluster;
+  private SimAdmin admin;
+
+  @ParameterizedTest(name = "in format {0}")
+  @ValueSource(ints = {4, 5})
+  @KnownBug(value = "skip-is-unknown-where-names-were-dropped", failure = "UNKNOWN", cases = "4")
+  void aSkippedRowIsAConflictThoughOtherMessagesHaveExpired(int format) {
+    start(format);
+    create(TOPIC);
+    expireAMessage();
+    send(1, 10);
+    send(11, 21);
+
+    assertThat(send(10, 11)).containsExactly(CONFLICT);
+  }
+
+  @Test
+  void itIsOneAfterItsNeighboursHaveExpiredTooButAnExpiredRowIsNot() {
+    start(5);
+    LaneInfo root = create(TOPIC);
+    send(1, 5);
+    admin.move(root.id(), root.log() % 3 + 1);
+    cluster.world().runFor(2 * SECOND);
+    send(5, 10);
+    send(11, 21);
+    cluster.world().runFor(600 * SECOND);
+
+    assertThat(send(10, 11)).containsExactly(CONFLICT);
+    assertThat(send(3, 4)).containsExactly(PRESUMED_DUPLICATE);
+  }
+
+  /** Row 10 may have been stored at the source, and have expired there with all its name's rows. */
+  @ParameterizedTest(name = "a standby: {0}")
+  @ValueSource(booleans = {false, true})
+  void aCopyOfATopicDoesNotKnowEveryName(boolean isStandby) {
+    start(5);
+    LaneInfo lane = create(isStandby ? STANDBY : TOPIC + TopicInfo.RESTORING);
+    admin.call(
+        isStandby
+            ? new Operation.SetRole(STANDBY, lane.topic(), TopicRole.PRIMARY, 1)
+            : new Operation.FinishRestore(TOPIC, lane.topic()));
+    admin.move(lane.id(), lane.log() % 3 + 1);
+    expireAMessage();
+    send(9, 10);
+    send(11, 21);
+
+    assertThat(send(10, 11)).containsExactly(UNKNOWN);
+  }
+
+  @Test
+  void aSkippedRowIsNotPresumedAfterAPlannedSwitch() {
+    start(5);
+    LaneInfo east = create(TOPIC);
+    send(9, 10);
+    send(11, 12);
+    var export = new Operation.ExportNumbers(east.id(), east.topic(), 0);
+    byte[] numbers = admin.call(export, Result.Numbers.class).rows();
+    admin.call(new Operation.DeleteTopic(TOPIC), Result.Done.class);
+    LaneInfo west = create(STANDBY);
+    long id = Identities.ofNamedProducer("", TOPIC, "outbox");
+    List<ByteSlice> rows =
+        List.of(9L, 11L).stream()
+            .map(it -> ByteSlice.of(Records.encodeNumbered(id, it, message("order", "" + it))))
+            .toList();
+    List<StandbyWrite> writes =
+        List.of(
+            new StandbyWrite.Copy(west.id(), east.id(), Range.ALL, 0, 2, List.of(0L, 1L), rows),
+            new StandbyWrite.Numbers(west.id(), numbers));
+    for (StandbyWrite write : writes) {
+      admin.call(
+          new Operation.WriteStandby(west.id(), STANDBY, List.of(write)), Result.Written.class);
+    }
+    admin.call(
+        new Operation.SetRole(STANDBY, west.topic(), TopicRole.PRIMARY, 0), Result.Done.class);
+
+    assertThat(send(10, 11)).containsExactly(UNKNOWN);
+    assertThat(send(8, 9)).containsExactly(PRESUMED_DUPLICATE);
+  }
+
+  /** Each row has another order, so many lanes have none that is lower than row 10. */
+  @Test
+  @KnownBug(value = "lone-skip-is-presumed-stored", failure = "PRESUMED_DUPLICATE")
+  void aSkippedRowIsNotPresumedInALaneThatHasNoLowerOne() {
+    start(5);
+    admin.createTopic(TOPIC, 60, BRIEF);
+    cluster.world().runFor(2 * SECOND);
+    new NamedCopy(cluster, "", TOPIC, "earlier").sendRows(0, 1_000);
+    cluster.world().runFor(120 * SECOND);
+    for (int name = 0; name < 10; name++) {
+      NamedCopy copy = new NamedCopy(cluster, "", TOPIC, "outbox" + name);
+      copy.isReplaying = true;
+      assertThat(copy.sendRows(0, 10 + name)).containsOnly(STORED);
+      assertThat(copy.sendRows(11 + name, 40)).containsOnly(STORED);
+      NamedCopy late = new NamedCopy(cluster, "", TOPIC, "outbox" + name);
+      late.isReplaying = true;
+
+      assertThat(late.sendRows(10 + name, 11 + name)).doesNotContain(PRESUMED_DUPLICATE);
+    }
+  }
+
+  private void expireAMessage() {
+    assertThat(new NamedCopy(cluster, "", TOPIC, "earlier").sendRows(0, 1)).containsOnly(STORED);
+    cluster.world().runFor(120 * SECOND);
+    assertThat(admin.read(admin.openLanes(TOPIC).getFirst().id())).isEmpty();
+  }
+
+  /** From a new copy, with {@code replaying}. All are of one order. */
+  private List<Object> send(long from, long to) {
+    NamedCopy copy = new NamedCopy(cluster, "", TOPIC, "outbox");
+    copy.isReplaying = true;
+    return copy.send(from, to, it -> message("order", "" + it));
+  }
+
+  private LaneInfo create(String topic) {
+    admin.createTopic(topic, 1, BRIEF);
+    cluster.world().runFor(2 * SECOND);
+    return admin.openLanes(topic).getFirst();
+  }
+
+  private void start(int format) {
+    cluster = SimCluster.found(World.scripted(), 3, 1, LogSettings.DEFAULT, Tuning.DEFAULT, format);
+    cluster.awaitWhole();
+    admin = cluster.admin();
+  }
+}
