@@ -18,9 +18,9 @@ Only a planned switch copied a name's watermarks, and a log dropped them after 7
 In format 5 a log keeps *spare* watermarks, which are no principal's, while it has room (`SpareNames`).
 
 - A name that has been silent for 7 days becomes spare. A gateway's session is dropped, as before.
-- Each copied record of a name leaves a mark on its source's range. The source stored it after all lower numbers there, and a copy has a prefix, so the mark is true. A restore cuts its imports at the archive's slices.
+- Each copied record of a name leaves a mark on its source's range. The source stored it after all lower numbers there, and a copy has a prefix, so the mark is true of a lane that producers filled. A restore cuts its imports at the archive's slices.
 
-A row under a mark is searched for, and any other is stored at once. An inferred mark can be false: a mirror may stop in the middle of a source's own copies, or an earlier release's command may restore.
+A row under a mark is searched for, and any other is stored at once. An inferred mark can be false: the source's lane may [itself hold copies](copy-of-a-copy-covers-a-gap.md), or an earlier release's command may restore.
 The row then fails as unknown. If a lower number is found, not even `replaying` confirms it.
 
 | option | why not |
@@ -34,7 +34,8 @@ The row then fails as unknown. If a lower number is found, not even `replaying` 
 - Spare names take up to half of a log's room for names, which is an eighth of its room for deduplication. Format 5 has one more command, which trims them.
 - A restore makes a call for each of the archive's slices that a lane overlaps, and a replica reads the head of each copied record. Neither was timed.
 - A replayed row from before all that was copied now fails as unknown, as after a switch. Numbering that starts again after 7 days is now refused.
+- The inferred marks caused [a loss](way-back-confirms-unstored-rows.md), which is fixed, and [a stop](quick-restore-stops-a-replay.md).
 
 ## Test
 
-`SpareNamesTest`, `SilentNamesTest`, and [its script](../../testing/repro/copies/copied-rows-stored-again).
+`SpareNamesTest`, `SilentNamesTest`, and [its script](../../testing/repro/copies/copied-rows-stored-again). With the fix, that found 120 messages for 120 rows, after a forced promotion and after a restore.

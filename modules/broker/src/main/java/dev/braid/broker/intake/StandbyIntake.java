@@ -83,9 +83,10 @@ public final class StandbyIntake {
     long now = context.lanes().clock().uptimeMillis();
     WatermarkTable.Page page =
         table.export(export.topic(), Range.ALL, export.from(), producers, now);
+    boolean isStandby = context.lanes().catalog().isStandby(export.topic());
     return page.rows().length > PAGE_BYTES && producers > 1
         ? numbers(export, producers / 2)
-        : new Result.Numbers(StandbyLanes.ofNamedProducers(page), page.next());
+        : new Result.Numbers(StandbyLanes.ofNamedProducers(page, isStandby), page.next());
   }
 
   public void write(Operation.WriteStandby request, Consumer<Result> done) {
@@ -114,10 +115,12 @@ public final class StandbyIntake {
         meterLater(copy);
       }
     }
+    int format = context.node().format().get();
+    var writes = request.writes().stream().map(it -> StandbyLanes.keptIn(format, it)).toList();
     context
         .proposals()
         .hurry(
-            new Command.WriteStandby(request.topic(), request.writes()),
+            new Command.WriteStandby(request.topic(), writes),
             outcome -> {
               queuedBytes -= weight;
               queuedGrowth -= growth;

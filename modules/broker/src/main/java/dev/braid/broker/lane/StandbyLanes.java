@@ -15,7 +15,9 @@ import dev.braid.protocol.model.TopicRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * Applies a mirror's writes to a standby. Each lane of the source counts as a named producer, whose
@@ -192,16 +194,36 @@ public final class StandbyLanes {
   }
 
   /**
-   * Without a mirror's rows, since another site's lanes have the same IDs. That site infers its own
-   * spare names.
+   * Without a mirror's rows, since another site's lanes have the same IDs. A standby's log passes
+   * on only what a switch has brought, or its inferences would overrule those of the other logs.
    */
-  public static byte[] ofNamedProducers(WatermarkTable.Page page) {
+  public static byte[] ofNamedProducers(WatermarkTable.Page page, boolean isStandby) {
+    return rewrite(
+        page.rows(),
+        it -> it.owner() != OWNER && !it.isLapse() && !(isStandby && it.areInferred()),
+        Watermarks::abroad);
+  }
+
+  /** What a standby in this format keeps of another site's names. Its leader proposes that. */
+  public static StandbyWrite keptIn(int format, StandbyWrite write) {
+    if (write instanceof StandbyWrite.Numbers(long lane, byte[] rows)) {
+      return new StandbyWrite.Numbers(
+          lane,
+          format >= SpareNames.FORMAT
+              ? rewrite(rows, _ -> true, it -> it.abroad().asLasting())
+              : rewrite(rows, it -> !it.isLasting(), Watermarks::abroad));
+    }
+    return write;
+  }
+
+  private static byte[] rewrite(
+      byte[] rows, Predicate<Watermarks> isKept, UnaryOperator<Watermarks> change) {
     ByteWriter out = new ByteWriter();
-    for (ByteReader in = new ByteReader(page.rows()); in.remaining() > 0; ) {
+    for (ByteReader in = new ByteReader(rows); in.remaining() > 0; ) {
       long producer = in.int64();
       Watermarks row = Watermarks.read(in, 0);
-      if (row.owner() != OWNER && !row.isSpare()) {
-        row.abroad().write(out.int64(producer), Range.ALL, 0);
+      if (isKept.test(row)) {
+        change.apply(row).write(out.int64(producer), Range.ALL, 0);
       }
     }
     return out.finish();

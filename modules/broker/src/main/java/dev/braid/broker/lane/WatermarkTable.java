@@ -87,7 +87,15 @@ public final class WatermarkTable {
 
   void merge(int topic, byte[] rows, long nowMillis) {
     for (ByteReader in = new ByteReader(rows); in.remaining() > 0; ) {
-      merge(topic, in.int64(), Watermarks.read(in, nowMillis));
+      long producer = in.int64();
+      Watermarks news = Watermarks.read(in, nowMillis);
+      Watermarks known = get(topic, producer);
+      if (known != null && news.overrules(known)) {
+        remove(topic, producer);
+      }
+      if (known == null || !known.overrules(news)) {
+        merge(topic, producer, news);
+      }
     }
   }
 

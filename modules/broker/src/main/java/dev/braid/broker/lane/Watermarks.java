@@ -16,7 +16,7 @@ import java.util.List;
  *
  * <p>These are facts about the topic, not about a lane or a log, and they never become false. So
  * they can be copied to any log, at any time and any number of times, and two sets are merged by
- * taking the maximum at each position.
+ * taking the maximum at each position. Only inferred ones may be false: see {@link #overrules}.
  *
  * @param owner whose limit they count towards
  * @param first the lowest number that is known to be stored
@@ -110,13 +110,30 @@ record Watermarks(
     return beganElsewhere() && firstDigest == INFERRED;
   }
 
-  /** As they are true of another site, whose lanes may never have had the oldest records. */
+  /**
+   * As they are true of another site, whose lanes may never have had the oldest records. Whether a
+   * principal's will last there depends on that site's format.
+   */
   Watermarks abroad() {
-    return new Watermarks(owner, floor, ELSEWHERE, 0, start, end, expiresAtMillis, false, marks);
+    return new Watermarks(
+        owner, floor, ELSEWHERE, 0, start, end, expiresAtMillis, isSpare(), marks);
+  }
+
+  Watermarks asLasting() {
+    return new Watermarks(
+        owner, floor, first, firstDigest, start, end, expiresAtMillis, true, marks);
   }
 
   boolean beganElsewhere() {
     return first == ELSEWHERE;
+  }
+
+  /**
+   * Whether a switch carried these, and the others were only inferred. The source knew better: a
+   * lane of its that held copies may have gaps below its highest number.
+   */
+  boolean overrules(Watermarks other) {
+    return beganElsewhere() && !areInferred() && other.areInferred() && other.isSpare();
   }
 
   boolean isLapse() {
@@ -143,6 +160,7 @@ record Watermarks(
       }
     }
     return (other.isSpare() || !isSpare())
+        && !other.overrules(this)
         && other.floor <= floor
         && first <= other.first
         && start <= other.start

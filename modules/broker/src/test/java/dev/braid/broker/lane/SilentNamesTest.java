@@ -7,9 +7,12 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.wire.Numbering;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulator takes minutes to live through a week, so this drives one log's names alone. */
 class SilentNamesTest {
@@ -60,7 +63,38 @@ class SilentNamesTest {
     child.merge(LANE.topic(), child.newsIn(page, _ -> true), 0);
     assertThat(child.hasLapse(LANE.topic())).isTrue();
     assertThat(child.bytes()).isZero();
-    assertThat(StandbyLanes.ofNamedProducers(page)).isEmpty();
+    assertThat(StandbyLanes.ofNamedProducers(page, false)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "it was spare before the switch: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSwitchCarriesANameWhichThenLasts(boolean isSpare) {
+    send(0, MAX_MEMORY_MILLIS, 5);
+    pass(isSpare ? MAX_MEMORY_MILLIS : 0);
+    switchToASiteIn(5);
+    pass(50 * MAX_MEMORY_MILLIS);
+
+    assertThat(names.table().spareBytes()).isEqualTo(names.table().bytes());
+    assertThat(send(0, MAX_MEMORY_MILLIS, 5)).isEqualTo(Verdict.ALREADY_SAVED);
+  }
+
+  @ParameterizedTest(name = "it was spare before the switch: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSiteInFormatFourKeepsNoNameForGood(boolean isSpare) {
+    send(0, MAX_MEMORY_MILLIS, 5);
+    pass(isSpare ? MAX_MEMORY_MILLIS : 0);
+    switchToASiteIn(4);
+    assertThat(names.table().bytes() == 0).isEqualTo(isSpare);
+    pass(MAX_MEMORY_MILLIS);
+    assertThat(names.table().bytes()).isZero();
+  }
+
+  private void switchToASiteIn(int format) {
+    var page = names.table().export(LANE.topic(), Range.ALL, 0, 10, nowMillis);
+    var sent = new StandbyWrite.Numbers(LANE.id(), StandbyLanes.ofNamedProducers(page, false));
+    var kept = (StandbyWrite.Numbers) StandbyLanes.keptIn(format, sent);
+    names = new NamedProducers();
+    names.table().merge(LANE.topic(), kept.rows(), nowMillis);
   }
 
   @Test

@@ -67,6 +67,67 @@ class SpareNamesTest {
     assertThatAReplayFillsIn();
   }
 
+  /** The new site has none of the name's rows, as if they had expired before its mirror began. */
+  @Test
+  void aSwitchCarriesSpareNames() {
+    restore(TOPIC, List.of(rowsIn(Range.ALL, 100)));
+    LaneInfo east = admin.openLanes(TOPIC).getFirst();
+    var export = new Operation.ExportNumbers(east.id(), east.topic(), 0);
+    byte[] numbers = admin.call(export, Result.Numbers.class).rows();
+    admin.call(new Operation.DeleteTopic(TOPIC), Result.Done.class);
+    LaneInfo west = create(STANDBY, BY_HAND);
+    var write = new StandbyWrite.Numbers(west.id(), numbers);
+    admin.call(
+        new Operation.WriteStandby(west.id(), STANDBY, List.of(write)), Result.Written.class);
+    admin.call(
+        new Operation.SetRole(STANDBY, west.topic(), TopicRole.PRIMARY, 0), Result.Done.class);
+    NamedCopy replaying = copy("outbox");
+    replaying.isReplaying = true;
+
+    assertThat(replaying.sendRows(98, 101)).containsExactly(PRESUMED_DUPLICATE, DUPLICATE, STORED);
+  }
+
+  /**
+   * The source's one lane holds copies from two, which stopped at different numbers. A log that the
+   * standby's lane has left keeps what it inferred, and gets the lane back after the switch.
+   */
+  @ParameterizedTest(name = "the lane moves away and back: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSwitchOverrulesWhatWasInferredFromACopyOfACopy(boolean moves) {
+    List<List<byte[]>> rows = List.of(rowsIn(LEFT, 100), rowsIn(RIGHT, 60));
+    restore(TOPIC, rows);
+    LaneInfo source = admin.openLanes(TOPIC).getFirst();
+    var export = new Operation.ExportNumbers(source.id(), source.topic(), 0);
+    byte[] numbers = admin.call(export, Result.Numbers.class).rows();
+    admin.call(new Operation.DeleteTopic(TOPIC), Result.Done.class);
+    LaneInfo first = create(STANDBY, BY_HAND);
+    mirror(first, source.id(), Range.ALL, rows.stream().flatMap(List::stream).toList());
+    LaneInfo lane = moves ? admin.move(first.id(), first.log() % 3 + 1) : first;
+    cluster.world().runFor(2 * SECOND);
+    var write = new StandbyWrite.Numbers(lane.id(), numbers);
+    admin.call(
+        new Operation.WriteStandby(lane.id(), STANDBY, List.of(write)), Result.Written.class);
+    admin.call(
+        new Operation.SetRole(STANDBY, lane.topic(), TopicRole.PRIMARY, 0), Result.Done.class);
+    if (moves) {
+      admin.move(lane.id(), first.log());
+    }
+
+    assertThatAReplayFillsIn();
+  }
+
+  @Test
+  @KnownBug(value = "copy-of-a-copy-covers-a-gap", failure = "UNKNOWN")
+  void aReplayFillsInWhatACopyOfACopyLacks() {
+    LaneInfo lane = create(STANDBY, BY_HAND);
+    var rows = Stream.concat(rowsIn(LEFT, 100).stream(), rowsIn(RIGHT, 60).stream()).toList();
+    mirror(lane, 70_001, Range.ALL, rows);
+    admin.call(
+        new Operation.SetRole(STANDBY, lane.topic(), TopicRole.PRIMARY, 1), Result.Done.class);
+
+    assertThatAReplayFillsIn();
+  }
+
   private void assertThatAReplayFillsIn() {
     assertThat(copy("outbox").sendRows(50, 110))
         .isEqualTo(
