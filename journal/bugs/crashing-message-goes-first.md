@@ -26,6 +26,16 @@ From the second such attempt it also holds the message back until the lane's oth
 
 A growing pause at each grant would have been simpler. But a mended program that is run with `--idle` might then never be sent the message.
 
+These are the starts until the other orders of `ConsumeIT`'s workload were handled, with one node, on three cores of a shared machine whose other load varied. *Busy* is three such trials at once.
+
+| the program | before | after |
+| --- | --- | --- |
+| dies, alone | 4, 5, 5, 5, 5, 5; and earlier 3, 4, 5, 7 | 3, in 7 trials of 7 |
+| dies, busy | 9, and over 12 in three trials | 3, in 9 of 9 |
+| hangs, busy | 5, 5, 5, 5, 6, 6, 6, 7 | 3, in 9 of 9 |
+
+[Other lanes](crashing-message-overtakes-other-lanes.md) are not waited for.
+
 ## Cost
 
 Such a message waits up to 30 s at each grant, while its lane has a backlog. The traces of seeds 1 to 60 are unchanged.

@@ -134,6 +134,24 @@ class SlowFailuresTest {
     shop.close();
   }
 
+  @Test
+  @KnownBug(value = "crashing-message-overtakes-other-lanes", failure = "handled in another lane")
+  void aMessageThatEndsItsHandlerGoesAfterOtherLanes() {
+    Shop shop = Shop.byHand(3, 8);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+    assertThat(shop.startingLaneOf("shop")).isNotEqualTo(shop.startingLaneOf("bad"));
+    shop.producers.getFirst().send("bad", "order");
+    Traffic others = shop.merchant("shop").ofOneOrder("order").burst(100);
+    shop.run(1);
+    for (int start = 0; start < 3; start++) {
+      startUntilItEnds(shop, ledger, 301 * MILLISECOND);
+    }
+
+    assertThat(ledger.group.handled().size())
+        .as("handled in another lane")
+        .isEqualTo(others.sends().size());
+  }
+
   private static void startUntilItEnds(Shop shop, Crew ledger, long leavesAfterNanos) {
     SimWorker worker = shop.cluster.worker(ledger.group, limits(1, 16, 60 * SECOND));
     worker.delaying(it -> (isBad(it) ? 299 : 50) * MILLISECOND).accepting(it -> !isBad(it));
