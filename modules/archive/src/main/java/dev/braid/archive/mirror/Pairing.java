@@ -96,14 +96,34 @@ record Pairing(SiteTopic source, SiteTopic standby, GroupInfo copiers) {
                         "the other site has no standby of '"
                             + name
                             + "': start 'braid mirror run'"));
-    return source.topics().stream()
-        .filter(it -> it.ownName().equals(name))
-        .map(it -> new SiteTopic(from, source, it))
-        .flatMap(
-            it -> it.group(groupOf(standby)).map(group -> new Pairing(it, standby, group)).stream())
-        .filter(it -> it.isPromoted() || standby.name().equals(it.nameAs(TopicRole.STANDBY)))
-        .findAny()
-        .orElseThrow(() -> unpaired(standby));
+    Pairing pairing =
+        source.topics().stream()
+            .filter(it -> it.ownName().equals(name))
+            .map(it -> new SiteTopic(from, source, it))
+            .flatMap(
+                it ->
+                    it
+                        .group(groupOf(standby))
+                        .map(group -> new Pairing(it, standby, group))
+                        .stream())
+            .filter(it -> it.isPromoted() || standby.name().equals(it.nameAs(TopicRole.STANDBY)))
+            .findAny()
+            .orElseThrow(() -> unpaired(standby));
+    if (!pairing.isPromoted()) {
+      requireNotOvertaken(pairing.copiers);
+    }
+    return pairing;
+  }
+
+  /** The source may have dropped what they had yet to copy, and no comparison would show it. */
+  static void requireNotOvertaken(GroupInfo copiers) {
+    if (copiers.isOvertaken()) {
+      throw new IllegalStateException(
+          "group "
+              + copiers.name()
+              + " has been over its limit, so the standby may lack messages that have expired:"
+              + " delete both, and start 'braid mirror run' again");
+    }
   }
 
   private static Optional<TopicInfo> standbyIn(

@@ -87,17 +87,26 @@ public final class Switchover {
         });
     Duration pause = Duration.ofNanos(System.nanoTime() - began);
     explained(
-        "The switch is done, but delete the groups of " + source.name(),
-        // Or a worker that was frozen, and wakes, would handle what the other site does.
-        () -> source.groups().forEach(it -> source.admin().deleteGroup(source.name(), it.name())));
+        "The switch is done, but delete the groups of " + source.name(), this::deleteOldGroups);
     for (GroupInfo group : source.likeMirrors()) {
       if (source.lookalikes().contains(group.id())) {
-        LOG.warn("{}", CopyKind.doubtAbout(group.name()));
+        LOG.warn(
+            "{}. Otherwise delete it from {}", CopyKind.doubtAbout(group.name()), source.name());
       } else if (group.id() != copiers.id()) {
         LOG.warn("group {} stays at the old site, as another mirror's", group.name());
       }
     }
     return pause;
+  }
+
+  /**
+   * Or a worker that was frozen, and wakes, would handle what the other site does. A lookalike
+   * stays, since it may be all that keeps messages for a standby that is down.
+   */
+  private void deleteOldGroups() {
+    source.groups().stream()
+        .filter(it -> !source.lookalikes().contains(it.id()))
+        .forEach(it -> source.admin().deleteGroup(source.name(), it.name()));
   }
 
   private static void explained(String consequence, Runnable steps) {
@@ -262,6 +271,7 @@ public final class Switchover {
   /** A watermark may be from before a rollback. The copiers' progress goes back with its log. */
   private Optional<String> uncheckedOf(List<Span> messages) {
     source = source.refreshed();
+    source.group(copiers.name()).ifPresent(Pairing::requireNotOvertaken);
     Survey copies = Survey.of(standby);
     Survey survey = Survey.of(source);
     RollbackCheck.requireNoneShown(copies, survey);

@@ -178,6 +178,35 @@ class TrackerIT {
         .hasMessageNotContaining("replace the standby"); // It only lacks a copier.
   }
 
+  @Test
+  void aMirrorThatRetentionHasOvertakenNeitherSwitchesNorGoesOn() {
+    east.admin().limitGroup("pay", pairing.copiers().name(), Optional.of(Duration.ofSeconds(1)));
+    send();
+    east.admin().alterTopic("pay", KEPT.withRetention(Duration.ofMillis(1)));
+    while (east.admin().locateTimes(lane, 0, 0).start() == 0) {
+      LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+    }
+
+    assertThatThrownBy(() -> Switchover.run(east.admin(), west, "pay", Duration.ofMinutes(1)))
+        .hasMessageContaining("over its limit");
+    assertThatThrownBy(() -> Pairing.open(east.admin(), west, "pay"))
+        .hasMessageContaining("over its limit");
+    send();
+  }
+
+  @Test
+  void aSwitchLeavesTheOldSiteAGroupThatMayBeAnotherMirrors() {
+    String other = CopyKind.MIRROR.groupOf(1);
+    east.admin().ensureCopiers("pay", other);
+    east.admin().ensureGroup("pay", "ledger", GroupSettings.DEFAULT);
+
+    Switchover.run(east.admin(), west, "pay", Duration.ofMinutes(2));
+
+    assertThat(east.admin().cluster().groups())
+        .map(GroupInfo::name)
+        .containsExactlyInAnyOrder(other, pairing.copiers().name());
+  }
+
   private void overtakeAudit() {
     east.admin().ensureGroup("pay", "audit", GroupSettings.DEFAULT);
     east.admin().limitGroup("pay", "audit", Optional.of(Duration.ofSeconds(1)));
