@@ -1,6 +1,6 @@
 # busy-handler-starves-its-vouchers
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -15,13 +15,46 @@ If a node is killed while a Python worker of its gateway is in a call that keeps
 - **On a5a6928b it is worse:** the calls overlap before any fault, so the script gives no verdict.
 
 D3 excepts a worker that no leader has heard for 2 s. Here the worker is alive and within the guide's rules, and it is the node that failed.
-[short-blocks-lose-the-stream](short-blocks-lose-the-stream.md), which is marked as fixed, admits the like for TypeScript. Neither the guides nor the known issues do, for either language.
+TypeScript had the same fault: with a handler that blocks its event loop for 1.5 s at a time, the calls overlapped 2 s after the kill, in 1 run of 1.
 
 ## Cause
 
 What keeps such a worker alive is gRPC's own pings, on its one connection. The vouchers that must replace that are started and fed by Python threads (`_Stream._vouch_if_needed`, `_vouch`), which wait for the lock.
-A fix needs a second connection that is open before the call, and whose pings vouch. Otherwise the guides should state the limit.
+TypeScript's ran on the event loop that the handler blocks.
+
+## Fix
+
+A worker that knows several gateways opens one stream of `Vouch` as soon as it has joined, on another gateway than its own. Its requests say `standby`, and hold nothing. What vouches is their absence from a process that is alive:
+
+| client | while its handler starves it | for at most |
+| --- | --- | --- |
+| Python | gRPC's own threads go on with pings. After 600 ms of pings alone, the gateway vouches | `handler_timeout` from the last request |
+| TypeScript | The stream is on [the heartbeats' thread](short-blocks-lose-the-stream.md), which sends requests that vouch | 8 s from the last request |
+
+Python holds its first batch until the standby has answered, for up to 1 s. If its ticks come late it vouches without waiting for doubt, since its reader is late too.
+A frozen process sends neither pings nor requests, so it fails as before. The second voucher still starts only when it is needed.
+
+No calls overlapped in these seven runs, and the message came again 2.0 to 2.4 s after the call had ended.
+
+| the node is | Python's native calls | TypeScript's blocks |
+| --- | --- | --- |
+| killed | 0.08 s, 0.4 s, 16 s | 1.5 s |
+| paused | 0.15 s, 16 s | 0.3 s |
+
+With a timeout of 8 s, a native call of 16 s lost its message after 10.2 s, as it should.
+
+Vouching throughout every call would be simpler, but each voucher has a link to every node, so each worker would add to the load on all of them. A standby has no links until it vouches, and closes them 10 s after.
+
+## Cost
+
+- Two fields in `VouchRequest`.
+- Each worker has a second stream and connection, with four requests a second, and in Python its threads. So gateways have room for half as many idle workers. The CPU was not measured.
+- By reading, a Python worker takes up to 1 s longer to join if its standby's gateway is silent, and about 0.25 s longer to stop or join again.
+- If its gateway has failed, a handler that never gives up the lock keeps its messages for a timeout from the worker's last request, which may be later than the call's start.
+
+A starved worker cannot replace its standby. So its call may still overlap another's if both gateways fail during it, or if it lists only one address, which resolves to one.
 
 ## Test
 
-[Its script](../../testing/repro/gateways/busy-handler-starves-its-vouchers).
+`test_a_voucher_stands_by_before_the_first_call_and_learns_of_a_seek` and "a voucher stands by before any call", in `clients/test`; and `GrpcReconnectionIT.aVoucherThatStandsByHoldsNothing`.
+Only [its script](../../testing/repro/gateways/busy-handler-starves-its-vouchers) shows that pings vouch, since that depends on real time.

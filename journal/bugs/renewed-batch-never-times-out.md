@@ -1,6 +1,6 @@
 # renewed-batch-never-times-out
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester (a model)
 
@@ -23,8 +23,17 @@ By reading, two recent fixes meet.
 - Since 6817cc65 a batch may begin at most 1.5 s after the request whose clock dates it. So with a longer round trip every batch, and every renewal, arrives too late, and the client asks again.
 - Since 7a813782 each renewal starts the timeout again (`ConsumeStream.renew`, `Inbox.start`, `allowToBegin`). Renewals have no limit, so the call never times out. Heartbeats keep the stream, and the gateway keeps the leases.
 
-`worker.ts` renews in the same way. A fix could withdraw a batch that has not begun a whole timeout after it was first sent, and return its slices.
+`worker.ts` renews in the same way.
+
+## Fix
+
+The gateway notes when a batch is first renewed. If it is still being renewed a whole timeout later, or 2 s if that is longer, its call times out: the batch is withdrawn, and its slices go to other workers.
+In one run of the script, the other worker then handled all 331 messages within 8.1 s, and `group describe` showed the slow one as `failing`.
+
+## Cost
+
+One entry in a map for each batch that is renewed. A worker on such a link still handles nothing, where on a5a6928b it did at 0.8 s each way. Its messages wait for a timeout before they move: 30 s by default.
 
 ## Test
 
-[Its script](../../testing/repro/gateways/renewed-batch-never-times-out).
+`GrpcReconnectionIT.aBatchThatIsRenewedForAWholeTimeoutIsWithdrawn`, `InboxTest.aCallThatIsTimedOutReturnsItsSliceAndCannotStart`, and [its script](../../testing/repro/gateways/renewed-batch-never-times-out).

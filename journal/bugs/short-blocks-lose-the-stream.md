@@ -30,7 +30,7 @@ Where the thread cannot start, the client warns, and runs its streams as before.
 | That, and HTTP/2 pings | 3.2 s, with the same end. One turn of the loop can hold two blocks |
 | That, and the thread | 0.6 s |
 
-Vouchers still run on the main loop. So such a handler may overlap another worker's call if its gateway fails too.
+Vouchers [moved to that thread later](busy-handler-starves-its-vouchers.md).
 
 ## Cost
 

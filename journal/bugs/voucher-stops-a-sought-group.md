@@ -1,6 +1,6 @@
 # voucher-stops-a-sought-group
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a tester (a model)
 
@@ -21,8 +21,15 @@ It showed in 3 runs of 4 at 212b07b6. At first the script left out a waiting mes
 By reading: a `Voucher`'s status gives the group's first ID as its `oldestGroup`, though the call may belong to a later one, since each seek gives the group a new ID.
 A node that heard the worker before ignores that status, which is older. A node that has restarted has no other. So `GroupMembers.isAtWorkBefore` is true, and `LaneDelivery.hasStarted` holds back every lane of the group once that node leads again.
 
-A fix could put the ID of the call's own group in the `VouchRequest`: each `Batch` carries `Inbox.oldestGroup`, and the clients hand the latest to `Voucher`. That was written, but never run on real processes, and is not in the product.
+## Fix
+
+Each `Batch` carries `Inbox.oldestGroup`, and both clients pass the latest to `Vouch`, whose status gives that. In one run of the script, the longest wait was 0.1 s.
+
+## Cost
+
+One field in `Batch`, and one in `VouchRequest`. A client of your own that leaves it out still has the delay.
+By reading, so has a Python worker whose first call since the seek keeps the interpreter's lock throughout, since it can send no request in that call.
 
 ## Test
 
-[Its script](../../testing/repro/gateways/voucher-stops-a-sought-group).
+`test_a_voucher_stands_by_before_the_first_call_and_learns_of_a_seek`, in `clients/test`, follows the ID from the gateway to `Vouch`. [Its script](../../testing/repro/gateways/voucher-stops-a-sought-group) restarts a node.

@@ -148,9 +148,17 @@ class Gateways:
         self.failures = 0
         """In a row. A stream that works sets it to 0."""
         self.trouble = "no gateway has answered"
+        self.latest = ""
 
     def count(self) -> int:
         return sum(max(1, len(it.resolved)) for it in self._addresses)
+
+    def has_several(self) -> bool:
+        return sum(it.gateways() for it in self._addresses) > 1
+
+    def skip(self, address: str) -> None:
+        """If that is the next."""
+        self._turn += self._target(self._turn)[0] == address
 
     def ahead(self, turns: int) -> "Gateways":
         """Another sequence, which skips so many of the gateways that this one would take next."""
@@ -163,8 +171,9 @@ class Gateways:
         """Returns when the stream has ended. Raises a BraidError unless another gateway may do better."""
         address, options = self._target(self._turn)
         self._turn += 1
+        self.latest = address
         try:
-            self._call(address, options + _PINGS if method == "Consume" else options, method, stream)
+            self._call(address, options if method == "Produce" else options + _PINGS, method, stream)
         except BraidError as e:
             if not self.failures:
                 self._deniers, self._has_met_silence = set(), False

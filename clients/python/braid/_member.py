@@ -1,6 +1,5 @@
 """What every worker is made of: it stays in its group, through one gateway after another, and hands out calls."""
 
-import contextlib
 import queue
 import threading
 import time
@@ -14,14 +13,9 @@ from typing import Literal
 from . import braid_pb2 as wire
 from ._cluster import Cluster, ElapsedClock, Gateways, SilenceError, log
 from ._types import BraidError, Delivery, Message, PoisonMessageError
+from ._vouchers import DOUBT_SECONDS, SILENCE_SECONDS, SLOW_CALL_SECONDS, Vouchers
 
-_SILENCE_SECONDS = 2
 _MOST_CAUSES = 32
-
-# A lease lasts for 2 s. These leave about half of that for reaching another gateway.
-_DOUBT_SECONDS = 0.6
-_SLOW_CALL_SECONDS = 0.1
-_VOUCHERS = 2
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -108,8 +102,7 @@ class _Stream:
         first.join.concurrency -= len(self._hung)
         self.outbox.put(first)
         self.renewing: dict[int, wire.Batch] = {}
-        self._vouch_request = wire.VouchRequest(group=member._join.group)
-        self._vouchers: dict[int, threading.Thread] = {}
+        self._vouchers = Vouchers(member._gateways, member._join, self._is_in_doubt, self._ages)
         self._unleased = False
         self._ticked_at = time.monotonic()
         self.closed = False
@@ -126,7 +119,8 @@ class _Stream:
         match response.WhichOneof("response"):
             case None if response.HasField("binding"):
                 self._member._join.binding.CopyFrom(response.binding)
-                self._vouch_request.MergeFrom(wire.VouchRequest(binding=response.binding, secret=response.secret))
+                self._vouchers.open(response.binding, response.secret)
+                self._heard_at = time.monotonic()
             case None:
                 self._unleased = response.unleased
             case "batch":
@@ -143,7 +137,7 @@ class _Stream:
                     self._submit(Call(self, batch))
 
     def _on_batch(self, batch: wire.Batch) -> None:
-        self._vouch_request.oldest_group = batch.oldest_group
+        self._vouchers.oldest_group = batch.oldest_group
         self._submit(Call(self, batch))
 
     def on_tick(self) -> None:
@@ -151,13 +145,13 @@ class _Stream:
             raise BraidError("CANCELLED", "the worker was cancelled")
         now = time.monotonic()
         gap, self._ticked_at = now - self._ticked_at, now
-        if gap > _SILENCE_SECONDS / 2:  # The interpreter was blocked, so it has asked nothing and read nothing.
-            self._heard_at = max(self._heard_at, min(now, self._heard_at + gap) - _DOUBT_SECONDS)
-        if gap > _SILENCE_SECONDS:
+        if gap > SILENCE_SECONDS / 2:  # The interpreter was blocked, so it has asked nothing and read nothing.
+            self._heard_at = max(self._heard_at, min(now, self._heard_at + gap) - DOUBT_SECONDS)
+        if gap > SILENCE_SECONDS:
             log.warning("a worker's batches may come again: its interpreter was blocked for %.1f s", gap)
-        if now - self._heard_at > _SILENCE_SECONDS and not self._may_be_starved():
+        if now - self._heard_at > SILENCE_SECONDS and not self._may_be_starved():
             raise SilenceError("UNAVAILABLE", "the gateway is silent")
-        self._vouch_if_needed()
+        self._vouchers.start_if_needed()
         has_more_places = any(it not in self._member._running for it in self._hung)
         if self._member._stopping or has_more_places:
             self.leave()
@@ -165,7 +159,7 @@ class _Stream:
 
     def _may_be_starved(self) -> bool:
         """By a handler that keeps the interpreter's lock. No new stream could open before its call ends anyway."""
-        return bool(self._ages()) or time.monotonic() - self._member._call_ended_at < _SILENCE_SECONDS / 2
+        return bool(self._ages()) or time.monotonic() - self._member._call_ended_at < SILENCE_SECONDS / 2
 
     def leave(self) -> None:
         self.outbox.put(wire.ConsumeRequest(leave=wire.ConsumeRequest.Leave()))
@@ -177,8 +171,9 @@ class _Stream:
         with member._changed:
             self.closed = True
             while self._ages() or (len(member._running) >= member._options.concurrency and not member._stopping):
-                self._vouch_if_needed()
-                member._changed.wait(_SLOW_CALL_SECONDS)
+                self._vouchers.start_if_needed()
+                member._changed.wait(SLOW_CALL_SECONDS)
+        self._vouchers.close()
 
     def _ages(self) -> list[float]:
         """Of the calls whose messages no other may have."""
@@ -187,56 +182,8 @@ class _Stream:
             ages = [now - began for began in member._running.values()]
         return [] if member._aborted else [it for it in ages if it < member._options.handler_timeout]
 
-    def _needs_voucher(self) -> bool:
-        in_doubt = self.closed or self._unleased or time.monotonic() - self._heard_at > _DOUBT_SECONDS
-        return in_doubt and max(self._ages(), default=0) > _SLOW_CALL_SECONDS
-
-    def _vouch_if_needed(self) -> None:
-        if self._vouch_request.HasField("binding") and self._needs_voucher():
-            gateways = self._member._gateways
-            for turns in range(min(_VOUCHERS, gateways.count())):
-                if turns not in self._vouchers or not self._vouchers[turns].is_alive():
-                    arguments = gateways.ahead(turns), self._vouch_request.SerializeToString(), self._needs_voucher
-                    thread = threading.Thread(target=_vouch, args=arguments, name="braid-vouch", daemon=True)
-                    self._vouchers[turns] = thread
-                    thread.start()
-
-
-def _vouch(gateways: Gateways, request: bytes, is_needed: Callable[[], bool]) -> None:
-    while is_needed():
-        # Whatever one gateway says, the next may do better: this one may be of an older release.
-        with contextlib.closing(_Vouch(request, is_needed)) as stream:
-            try:
-                gateways.run("Vouch", stream)
-            except BraidError:
-                gateways.failures += 1
-        gateways.back_off()
-
-
-class _Vouch:
-    """One call of Vouch."""
-
-    def __init__(self, request: bytes, is_needed: Callable[[], bool]) -> None:
-        self._request = request
-        self._is_needed = is_needed
-        self._heard_at = time.monotonic()
-        self._outbox: queue.SimpleQueue[bytes] = queue.SimpleQueue()
-
-    def requests(self) -> Iterator[bytes]:
-        return iter(self._outbox.get, b"")
-
-    def on_response(self, data: bytes) -> None:
-        self._heard_at = time.monotonic()
-
-    def on_tick(self) -> None:
-        if not self._is_needed():
-            raise BraidError("ABORTED", "there is no call to vouch for")
-        if time.monotonic() - self._heard_at > _SILENCE_SECONDS:
-            raise SilenceError("UNAVAILABLE", "the gateway is silent")
-        self._outbox.put(self._request)
-
-    def close(self) -> None:
-        self._outbox.put(b"")
+    def _is_in_doubt(self) -> bool:
+        return self.closed or self._unleased or time.monotonic() - self._heard_at > DOUBT_SECONDS
 
 
 class Call:

@@ -295,6 +295,38 @@ class ClientTest(unittest.TestCase):
         other.join()
         self.assertEqual(events, ["the first ends", "another begins"])
 
+    def test_a_voucher_stands_by_before_the_first_call_and_learns_of_a_seek(self):
+        def vouch(requests, context):
+            for request in map(braid.braid_pb2.VouchRequest.FromString, requests):
+                heard.append(request)
+                if request.oldest_group > request.binding.group:
+                    knows_the_seek.set()
+                yield b""
+
+        def handle(batch):
+            before_the_call.extend(heard)
+            knows_the_seek.wait(20)
+
+        def refuse(requests, context):
+            context.abort(grpc.StatusCode.UNAVAILABLE, "it only vouches")
+
+        heard, before_the_call, knows_the_seek = [], [], threading.Event()
+        serve = grpc.stream_stream_rpc_method_handler
+        methods = {"Vouch": serve(vouch), "Consume": serve(refuse)}
+        other = grpc.server(ThreadPoolExecutor(), [grpc.method_handlers_generic_handler("braid.v1.Braid", methods)])
+        both = Cluster(f"127.0.0.1:{other.add_insecure_port('127.0.0.1:0')}, {os.environ['GATEWAY']}")
+        other.start()
+        self.addCleanup(other.stop, None)
+        with Producer(CLUSTER, self.topic) as producer:
+            producer.send(PAYMENT)
+        read(self.topic, 1)
+        command("group", "seek", self.topic, "reader", "--to", "beginning")
+        with mock.patch("braid._vouchers._STANDBY_SECONDS", 20):
+            read(self.topic, 1, both, handle)
+        self.assertTrue(before_the_call[0].standby)
+        self.assertEqual(before_the_call[0].pings_vouch_millis, 30_000)
+        self.assertTrue(knows_the_seek.is_set())
+
     def test_a_call_that_has_timed_out_does_not_keep_its_worker_from_joining_again(self):
         async def handle(batch):
             calls.append(batch)

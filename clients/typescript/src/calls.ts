@@ -54,7 +54,7 @@ export function callHere(route: Route, onEvent: (event: CallEvent) => void): Raw
 let thread: Thread | null | undefined;
 
 /**
- * Makes a call of Consume on a thread that keeps it alive. On this one, a heartbeat would take several turns of the
+ * Makes a worker's call on a thread that keeps it alive. On this one, a heartbeat would take several turns of the
  * event loop, and a handler may block in each.
  */
 export function callApart(route: Route, onEvent: (event: CallEvent) => void, onNoThread: (error: unknown) => void) {

@@ -13,7 +13,7 @@ import { BraidError } from "./types.js";
 const PROTO = fileURLToPath(new URL("braid.proto", import.meta.url));
 const API = loadSync(PROTO, { longs: String, defaults: true });
 const SERVICE = API["braid.v1.Braid"] as ServiceDefinition;
-const TICK_MS = 250;
+export const TICK_MS = 250;
 const MOST_PROBES = 8;
 
 /** Each stream dials afresh, and does not wait out the backoff of an earlier failure. */
@@ -52,6 +52,7 @@ export class Gateways {
   /** In a row. A stream that works sets it to 0. */
   failures = 0;
   trouble = "no gateway has answered";
+  latest = "";
   readonly logger;
   readonly #folder?: string;
   #addresses: Address[];
@@ -71,6 +72,15 @@ export class Gateways {
     return this.#addresses.reduce((sum, it) => sum + Math.max(1, it.resolved.length), 0);
   }
 
+  get hasSeveral(): boolean {
+    return this.#addresses.reduce((sum, it) => sum + it.gateways(), 0) > 1;
+  }
+
+  /** If that is the next. */
+  skip(address: string): void {
+    if (this.#target(this.#turn).address === address) this.#turn++;
+  }
+
   /** Another sequence, which skips so many of the gateways that this one would take next. */
   ahead(turns: number): Gateways {
     const other = new Gateways(this.cluster);
@@ -81,6 +91,7 @@ export class Gateways {
 
   open<Request extends object, Response>(method: string, listener: Listener<Response>): Stream<Request> {
     const { address, options } = this.#target(this.#turn++);
+    this.latest = address;
     const { path, requestSerialize, responseDeserialize } = SERVICE[method];
     const route: Route = { address, options: { ...OPTIONS, ...options }, path };
     try {
@@ -111,7 +122,7 @@ export class Gateways {
       listener.onResponse(response);
     };
     const onNoThread = (error: unknown) => this.logger.warn("braid: workers' heartbeats have no thread:", error);
-    const call = method === "Consume" ? callApart(route, onEvent, onNoThread) : callHere(route, onEvent);
+    const call = method === "Produce" ? callHere(route, onEvent) : callApart(route, onEvent, onNoThread);
     // After the sockets are read, so that a blocked event loop is not taken for a silent gateway.
     const ticks = setInterval(() => setImmediate(() => open && listener.onTick()), TICK_MS);
     let abandon = (_code: string, _details: string) => {};

@@ -8,7 +8,7 @@ const QUIET_MS = 500;
 /** A worker may take four turns of its loop to write, of up to 2 s each. After that it is stuck, and must fail. */
 const MOST_IN_A_ROW = (4 * 2_000) / QUIET_MS;
 
-/** Its clock reads 0, so a batch that follows it is renewed before it is handled. */
+/** Its clock reads 0, so a batch that follows it is renewed before it is handled. On Vouch, it vouches. */
 const HEARTBEAT = Buffer.alloc(0);
 
 parentPort?.on("message", ({ route, port }: { route: Route; port: MessagePort }) => {

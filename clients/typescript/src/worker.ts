@@ -2,7 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { inspect, types } from "node:util";
 import { elapsedMillis } from "./clock.js";
 import type { Cluster } from "./cluster.js";
-import { Gateways, type Listener, parseBatch, type Stream } from "./gateways.js";
+import { Gateways, type Listener, parseBatch, type Stream, TICK_MS } from "./gateways.js";
 import type { Batch__Output as Batch } from "./generated/braid/v1/Batch.js";
 import type { Binding } from "./generated/braid/v1/Binding.js";
 import type { ConsumeRequest } from "./generated/braid/v1/ConsumeRequest.js";
@@ -18,6 +18,10 @@ const MOST_CAUSES = 32;
 const DOUBT_MS = 600;
 const SLOW_CALL_MS = 100;
 const VOUCHERS = 2;
+const STANDBY_RETRY_MS = 1_000;
+
+/** After a call that blocks the event loop, its worker leaves the loop to others for this share of that time. */
+const REST_SHARE = 0.05;
 
 /** What a worker keeps from one stream to the next. */
 interface Lasting {
@@ -128,13 +132,17 @@ class Membership implements Listener<Response> {
   readonly #stream: Stream<ConsumeRequest>;
   readonly #hung: Promise<unknown>[];
   readonly #vouchers = new Set<number>();
-  readonly #renewing = new Map<string, Batch>();
+  /** The batches that have not begun, oldest first. */
+  readonly #waiting = new Map<string, Batch>();
+  readonly #renewing = new Set<string>();
   readonly #parts: Buffer[] = [];
   #heardAt = performance.now();
   #wroteAt = performance.now();
   #callEndedAt = 0;
   #vouchRequest?: VouchRequest;
   #unleased = false;
+  #resting = false;
+  #over = false;
 
   constructor(
     readonly gateways: Gateways,
@@ -162,10 +170,12 @@ class Membership implements Listener<Response> {
     return this.#stream.ended.finally(async () => {
       this.#wroteAt = Infinity;
       this.#unleased = true;
+      this.#waiting.clear();
       while (this.#ages().length || !mayGoOn()) {
         this.#vouchIfNeeded();
         await sleep(SLOW_CALL_MS);
       }
+      this.#over = true;
     });
   }
 
@@ -179,12 +189,15 @@ class Membership implements Listener<Response> {
       if (part.last) this.#onBatch(parseBatch(Buffer.concat(this.#parts.splice(0))));
     } else if (renewal) {
       const { batchId, beginByMillis } = renewal;
-      const late = this.#renewing.get(batchId);
+      const late = this.#waiting.get(batchId);
       this.#renewing.delete(batchId);
-      if (late && beginByMillis) this.#begin({ ...late, beginByMillis });
+      if (late && beginByMillis) this.#waiting.set(batchId, { ...late, beginByMillis });
+      else this.#waiting.delete(batchId);
+      this.#beginNext();
     } else if (binding) {
       this.lasting.binding = binding;
       this.#vouchRequest = { group: this.lasting.group, binding, secret };
+      this.#vouchIfNeeded();
     } else {
       this.#unleased = unleased;
     }
@@ -211,29 +224,79 @@ class Membership implements Listener<Response> {
     return inDoubt && this.#ages().some((age) => age > SLOW_CALL_MS);
   }
 
+  /** The first stands by, since a handler that blocks the event loop would let none start in time. */
+  #wantsVoucher(turns: number): boolean {
+    return !this.#over && ((turns === 0 && this.gateways.hasSeveral) || this.#needsVoucher());
+  }
+
   #vouchIfNeeded(): void {
-    if (!this.#vouchRequest || !this.#needsVoucher()) return;
-    for (let turns = 0; turns < Math.min(VOUCHERS, this.gateways.count); turns++) {
-      if (this.#vouchers.has(turns)) continue;
+    for (let turns = 0; this.#vouchRequest && turns < Math.min(VOUCHERS, this.gateways.count); turns++) {
+      if (this.#vouchers.has(turns) || !this.#wantsVoucher(turns)) continue;
       this.#vouchers.add(turns);
-      vouch(this.gateways.ahead(turns), this.#vouchRequest, () => this.#needsVoucher()).then(() =>
-        this.#vouchers.delete(turns),
-      );
+      this.#vouch(turns).then(() => this.#vouchers.delete(turns));
+    }
+  }
+
+  /** Calls Vouch, on one gateway after another. */
+  async #vouch(turns: number): Promise<void> {
+    const [gateways, own] = [this.gateways.ahead(turns), this.gateways.latest];
+    const request = () => ({ ...this.#vouchRequest, standby: !this.#needsVoucher() });
+    while (this.#wantsVoucher(turns)) {
+      if (!this.#needsVoucher()) gateways.skip(own);
+      let unanswered = 0; // In ticks, so that a blocked event loop counts as one.
+      const stream: Stream<VouchRequest> = gateways.open("Vouch", {
+        onResponse() {
+          unanswered = gateways.failures = 0;
+        },
+        onTick: () => {
+          if (!this.#wantsVoucher(turns)) stream.abandon("OK", "");
+          else if (++unanswered * TICK_MS > SILENCE_MS) stream.abandon("UNAVAILABLE", "the gateway is silent");
+          else stream.write(request());
+        },
+      });
+      stream.write(request());
+      // Whatever one gateway says, the next may do better: this one may be of an older release.
+      await stream.ended.catch(() => gateways.failures++);
+      if (!this.#wantsVoucher(turns)) return;
+      if (this.#needsVoucher()) await gateways.backOff();
+      else if (gateways.failures >= gateways.count - 1) await sleep(STANDBY_RETRY_MS, undefined, { ref: false });
     }
   }
 
   #onBatch(batch: Batch): void {
     this.#vouchRequest &&= { ...this.#vouchRequest, oldestGroup: batch.oldestGroup };
-    this.#begin(batch);
+    this.#waiting.set(batch.id, batch);
+    this.#beginNext();
   }
 
-  #begin(batch: Batch): void {
+  /** One in a turn of the event loop. Calls that block it, one after another, would make all others' batches late. */
+  #beginNext(): void {
+    const batch: Batch | undefined = this.#waiting.values().next().value;
+    if (!batch || this.#resting || this.#renewing.has(batch.id)) return;
     const deliveries = batch.deliveries.map(fromWire);
-    if (elapsedMillis() >= Number(batch.beginByMillis)) {
-      this.#renewing.set(batch.id, batch);
-      this.write({ renew: batch.id });
+    const now = elapsedMillis();
+    if (now >= Number(batch.beginByMillis)) {
+      for (const { id, beginByMillis } of this.#waiting.values()) {
+        if (now < Number(beginByMillis) || this.#renewing.has(id)) continue;
+        this.#renewing.add(id);
+        this.write({ renew: id });
+      }
       return;
     }
+    this.#waiting.delete(batch.id);
+    this.#resting = true;
+    const began = performance.now();
+    this.#begin(batch, deliveries);
+    const rest = (performance.now() - began) * REST_SHARE;
+    const goOn = () => {
+      this.#resting = false;
+      this.#beginNext();
+    };
+    if (rest < 5) setImmediate(goOn);
+    else setTimeout(() => setImmediate(goOn), rest);
+  }
+
+  #begin(batch: Batch, deliveries: Delivery[]): void {
     const began = performance.now();
     const call = this.#call(deliveries).then((outcome) => {
       this.write({ result: { batchId: batch.id, ...outcome } });
@@ -252,27 +315,6 @@ class Membership implements Listener<Response> {
       const text = error instanceof Error ? `${error.name}: ${error.message}` : inspect(error);
       return { failed: { error: text.slice(0, 300).replace(/\p{Surrogate}/gu, "?"), poison: isPoison(error) } };
     }
-  }
-}
-
-/** Calls Vouch, on one gateway after another. */
-async function vouch(gateways: Gateways, request: VouchRequest, isNeeded: () => boolean): Promise<void> {
-  while (isNeeded()) {
-    let heardAt = performance.now();
-    const stream: Stream<VouchRequest> = gateways.open("Vouch", {
-      onResponse() {
-        heardAt = performance.now();
-      },
-      onTick() {
-        if (!isNeeded()) stream.abandon("OK", "");
-        else if (performance.now() - heardAt > SILENCE_MS) stream.abandon("UNAVAILABLE", "the gateway is silent");
-        else stream.write(request);
-      },
-    });
-    stream.write(request);
-    // Whatever one gateway says, the next may do better: this one may be of an older release.
-    await stream.ended.catch(() => gateways.failures++);
-    await gateways.backOff();
   }
 }
 

@@ -221,7 +221,31 @@ test("timers run while a worker has a backlog", async () => {
     await worker.run();
     console.log(String(most));`;
   const most = Number(execFileSync(process.execPath, ["--input-type=module", "--eval", program]));
-  assert.ok(most > 0 && most <= 8, `${most} calls ran with no timer between them`);
+  assert.equal(most, 1, `${most} calls ran with no timer between them`);
+});
+
+test("a voucher stands by before any call", async () => {
+  const other = createHttp2Server();
+  const request = new Promise<Buffer>((resolve) =>
+    other.on("stream", (stream: ServerHttp2Stream, headers) => {
+      stream.on("error", () => {});
+      if (headers[":path"]?.endsWith("/Vouch")) stream.once("data", resolve);
+      else stream.respond({ "content-type": "application/grpc", "grpc-status": 14 }, { endStream: true });
+    }),
+  );
+  await once(other.listen(0, "127.0.0.1").unref(), "listening");
+  const both = new Cluster(`127.0.0.1:${(other.address() as AddressInfo).port}, ${GATEWAY}`, CLUSTER.options);
+  const worker = new Worker(both, newTopic("standby"), "reader", () => {});
+  const running = worker.run({ signal: AbortSignal.timeout(60_000) });
+  const first = await Promise.race([request, running]);
+  worker.stop();
+  await running;
+  assert.ok(first, "no stream of Vouch was opened");
+  assert.deepEqual(
+    first.subarray(5, 5 + first.readUInt32BE(1)).subarray(-2),
+    Buffer.of(5 << 3, 1),
+    "its last field is `standby`",
+  );
 });
 
 test("a call that outlives its stream keeps its messages", async () => {

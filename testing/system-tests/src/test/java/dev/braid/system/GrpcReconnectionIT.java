@@ -81,6 +81,36 @@ class GrpcReconnectionIT {
   }
 
   @Test
+  void aVoucherThatStandsByHoldsNothing() {
+    Client client = start(1);
+    Consuming first = client.join("books");
+    ConsumeResponse welcome = first.call().next();
+    String id = client.produce("a").store(1, 10).getId();
+    first.nextBatch();
+    var standby = VouchRequest.newBuilder().setGroup("books").setStandby(true);
+    standby.setBinding(welcome.getBinding()).setSecret(welcome.getSecret());
+    var _ = clients.connect(null).vouch(standby.setPingsVouchMillis(600_000).build());
+
+    first.heartbeats().cancel(false);
+    first.call().close();
+    assertThat(client.join("books").nextBatch().getDeliveries(0).getId()).isEqualTo(id);
+  }
+
+  @Test
+  void aBatchThatIsRenewedForAWholeTimeoutIsWithdrawn() {
+    Client client = start(1);
+    client.produce("a").store(1, 10);
+    var join = ConsumeRequest.Join.newBuilder().setTopic("pay").setGroup("books");
+    Consuming worker = client.join(join.setHandlerTimeoutMillis(2_000));
+    Batch batch = worker.nextBatch();
+
+    for (int renewals = 0; worker.renew(batch).hasBeginByMillis(); renewals++) {
+      assertThat(renewals).as("renewals, at least 100 ms apart").isLessThan(100);
+      Wait.millis(100);
+    }
+  }
+
+  @Test
   void aGatewayThatStopsWaitsForASlowBatch() throws InterruptedException {
     Consuming first = start(3).join("books");
     Client other = clients.connect(2, null);

@@ -16,42 +16,45 @@ import java.util.List;
  */
 public final class Voucher implements Link.Listener {
   private final Links links;
-  private final Request.Status status;
+  private final long worker;
+  private final String group;
+  private final WorkerCore.Joined joined;
 
-  /** The contact must have the worker's proof. An oldest group of 0 is not known. */
-  public Voucher(
-      Host host,
-      Contact contact,
-      long worker,
-      String group,
-      WorkerCore.Joined joined,
-      int oldestGroup) {
+  /** The contact must have the worker's proof. */
+  public Voucher(Host host, Contact contact, long worker, String group, WorkerCore.Joined joined) {
     this.links = new Links(host, contact, this);
-    this.status =
-        new Request.Status(
-            joined.topic(),
-            group,
-            worker,
-            "",
-            Request.Status.VOUCHED,
-            false,
-            HandlerHealth.UNKNOWN,
-            0,
-            1,
-            0,
-            1,
-            Math.max(joined.groupFirstId(), oldestGroup),
-            1,
-            joined.groupFirstId(),
-            0,
-            1);
+    this.worker = worker;
+    this.group = group;
+    this.joined = joined;
+  }
+
+  private Request.Status status(int oldestGroup) {
+    return new Request.Status(
+        joined.topic(),
+        group,
+        worker,
+        "",
+        Request.Status.VOUCHED,
+        false,
+        HandlerHealth.UNKNOWN,
+        0,
+        1,
+        0,
+        1,
+        Math.max(joined.groupFirstId(), oldestGroup),
+        1,
+        joined.groupFirstId(),
+        0,
+        1);
   }
 
   public void learn(List<Routes.ToNode> nodes) {
     links.learn(nodes);
   }
 
-  public void vouch() {
+  /** An oldest group of 0 is not known. */
+  public void vouch(int oldestGroup) {
+    Request.Status status = status(oldestGroup);
     for (int node : links.nodes()) {
       links.seekBetterLink(node);
       Link link = links.to(node);
