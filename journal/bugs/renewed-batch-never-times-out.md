@@ -27,13 +27,15 @@ By reading, two recent fixes meet.
 
 ## Fix
 
-The gateway notes when a batch is first renewed. If it is still being renewed a whole timeout later, or 2 s if that is longer, its call times out: the batch is withdrawn, and its slices go to other workers.
-In one run of the script, the other worker then handled all 331 messages within 8.1 s, and `group describe` showed the slow one as `failing`.
+The gateway notes when a batch is first renewed. If it is still being renewed a whole timeout later, or 2 s if that is longer, and no result has come meanwhile, the gateway returns the worker's slices and ends its stream.
+In one run of the script, the other worker then handled all 342 messages within 7.3 s.
+
+A first fix timed the call out instead. That [blamed its messages](uncalled-message-is-blamed.md), and [hit a sound worker](late-batch-times-out-a-sound-worker.md).
 
 ## Cost
 
-One entry in a map for each batch that is renewed. A worker on such a link still handles nothing, where on a5a6928b it did at 0.8 s each way. Its messages wait for a timeout before they move: 30 s by default.
+One entry in a map for each batch that is renewed. A worker on such a link [still handles nothing](far-worker-handles-nothing.md), where on a5a6928b it did at 0.8 s each way. Its messages wait for a timeout before they move: 30 s by default.
 
 ## Test
 
-`GrpcReconnectionIT.aBatchThatIsRenewedForAWholeTimeoutIsWithdrawn`, `InboxTest.aCallThatIsTimedOutReturnsItsSliceAndCannotStart`, and [its script](../../testing/repro/gateways/renewed-batch-never-times-out).
+`GrpcReconnectionIT.aBatchThatIsRenewedForAWholeTimeoutIsWithdrawn`, and [its script](../../testing/repro/gateways/renewed-batch-never-times-out).

@@ -108,6 +108,9 @@ class GrpcReconnectionIT {
       assertThat(renewals).as("renewals, at least 100 ms apart").isLessThan(100);
       Wait.millis(100);
     }
+    worker.heartbeats().cancel(false);
+    assertThat(worker.call().end()).isEqualTo(UNAVAILABLE);
+    assertThat(client.join("books").nextBatch().getDeliveries(0).getAttempt()).isEqualTo(1);
   }
 
   @Test

@@ -135,12 +135,6 @@ public final class Inbox {
     call.timesOutAt = Math.max(call.timesOutAt, scheduler.timeoutFrom(nanos));
   }
 
-  /** For a call that cannot be made in time. It must still be ended. */
-  public synchronized void timeOut(HandlerCall call) {
-    call.timesOutAt = clock.nanos();
-    tidy();
-  }
-
   /** Its leaders' clocks ran on while this machine was suspended. */
   private void discountSuspension(long now) {
     long millis = suspensions.takeMillis(now);

@@ -77,20 +77,6 @@ class InboxTest {
     assertThat(inbox.begin()).isNotNull();
   }
 
-  @Test
-  void aCallThatIsTimedOutReturnsItsSliceAndCannotStart() {
-    deliverOneMessage();
-    HandlerCall call = inbox.begin();
-    inbox.onCopied(call);
-
-    inbox.timeOut(call);
-
-    assertThat(reports).anyMatch(it -> it instanceof Request.Return r && r.timedOutBelow() > 0);
-    assertThat(inbox.start(call)).isFalse();
-    inbox.cancel(call);
-    assertThat(inbox.isStuck()).isFalse();
-  }
-
   /** Otherwise a close could take three timeouts. */
   @Test
   void noCallStartsOnceADrainHasTakenATimeout() {
