@@ -19,7 +19,8 @@ public final class Bookmark {
    * @param manifest the first of an archive's manifests that has not been read whole
    * @param inManifest how many of that manifest's messages have been read
    * @param archive the ID of the archive that those numbers are of
-   * @param skippedLanes whether it has passed retired lanes that {@code given} does not name
+   * @param skippedLanes whether it has passed a gap, or retired lanes that {@code given} does not
+   *     name
    * @param read how far it has come in each lane at the cluster
    * @param archived how far the last manifest that it has read reaches
    * @param histories the stamps of what it has read at the cluster
@@ -261,6 +262,12 @@ public final class Bookmark {
 
   public void noteDropped(long millis) {
     droppedMillis = Math.max(droppedMillis, millis);
+  }
+
+  /** Other lanes may have gaps that it has yet to name, which an archive would pass in silence. */
+  void noteGap(long millis) {
+    noteDropped(millis);
+    noteSkippedLanes();
   }
 
   public long manifest() {

@@ -98,7 +98,7 @@ public final class LiveReader {
       return List.of();
     }
     missing.forEach(receiver::onMissing);
-    bookmark.noteDropped(lanes.droppedMillis());
+    bookmark.noteGap(lanes.droppedMillis());
     return reportOlderAncestors();
   }
 
@@ -198,7 +198,7 @@ public final class LiveReader {
         continue;
       } else if (page.isEmpty()) {
         receiver.onMissing(new Span(lane.id(), Range.ALL, from, to).toString());
-        bookmark.noteDropped(lanes.droppedMillisNow(lane));
+        bookmark.noteGap(lanes.droppedMillisNow(lane));
       } else if (!give(lane, page.get())) {
         return false;
       }

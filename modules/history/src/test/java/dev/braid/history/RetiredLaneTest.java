@@ -192,6 +192,7 @@ class RetiredLaneTest implements Receiver {
 
     assertThat(missing).hasSize(1);
     assertThat(bookmark.droppedMillis()).isEqualTo(5_000);
+    assertThatThrownBy(() -> bookmark.bindToArchive(1)).hasMessageContaining("--archive ''");
   }
 
   @Test
