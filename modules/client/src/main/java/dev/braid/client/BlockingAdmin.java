@@ -55,9 +55,6 @@ final class BlockingAdmin implements Admin {
   /** Those under way, which whoever stops the loop must end. */
   private final Set<Consumer<Result>> operations;
 
-  /** The other nodes of the last view, since a program may outlive its seeds. */
-  private volatile List<Address> spares = List.of();
-
   BlockingAdmin(Host host, Contact contact, Duration timeout, Set<Consumer<Result>> operations) {
     this.operations = operations;
     this.host = host;
@@ -405,11 +402,7 @@ final class BlockingAdmin implements Admin {
 
   private ClusterView describe(boolean current) {
     ClusterView view = call(new Operation.DescribeCluster(current), Result.Cluster.class).view();
-    spares =
-        view.nodes().stream()
-            .map(it -> it.info().address())
-            .filter(it -> !contact.seeds().contains(it))
-            .toList();
+    contact.learnSpares(view.nodes().stream().map(it -> it.info().address()).toList());
     return view;
   }
 
@@ -423,13 +416,7 @@ final class BlockingAdmin implements Admin {
   }
 
   private <T extends Result> T call(Operation operation, Class<T> type) {
-    long limit = Waits.nanos(timeout);
-    return expect(
-        await(
-            start(
-                end ->
-                    Call.start(host, contact, operation, limit, end).withSpares(spares)::cancel)),
-        type);
+    return expect(await(start(contact, operation, timeout)), type);
   }
 
   private CompletableFuture<Result> start(Contact nodes, Operation operation, Duration limit) {

@@ -35,6 +35,7 @@ public final class Call implements Link.Listener {
   private final long deadline;
   private final Consumer<Result> done;
   private final Set<Address> unreachable;
+  private final List<Address> spares;
 
   /** In an outage every client fetches a map, and each attempt is a new connection. */
   private final TokenBucket refetches = new TokenBucket(Clock.SECOND / 4, 6);
@@ -44,8 +45,9 @@ public final class Call implements Link.Listener {
   private long askedAt;
   private int welcomedBy;
   private int nextSeed;
-  private List<Address> spares = List.of();
+  private int seedsAsked;
   private int nextSpare;
+  private boolean askedASpare;
   private int redirects;
   private int refusals;
   private boolean inDoubt;
@@ -68,6 +70,8 @@ public final class Call implements Link.Listener {
     this.deadline = beganAt + timeoutNanos;
     this.done = done;
     this.unreachable = contact.silent().at(beganAt);
+    this.spares = contact.spares().get();
+    this.nextSpare = spares.isEmpty() ? 0 : host.random().nextInt(spares.size());
     int seeds = contact.seeds().size();
     this.nextSeed = host.random().nextInt(seeds);
     for (int i = 0; i < seeds && unreachable.contains(contact.seeds().get(nextSeed % seeds)); i++) {
@@ -89,24 +93,24 @@ public final class Call implements Link.Listener {
     return this;
   }
 
-  /** These are tried too, once no seed can be reached. */
-  public Call withSpares(List<Address> nodes) {
-    spares = nodes;
-    return this;
-  }
-
   /** Makes no further attempt, and does not call back. What it has sent may still take effect. */
   public void cancel() {
     cancelled = true;
     link.close();
   }
 
+  /** Once every seed has failed it, in whatever way, spares take turns with them. */
   private void askNextSeed() {
-    boolean isCutOff = !spares.isEmpty() && unreachable.containsAll(contact.seeds());
-    if (isCutOff && nextSpare++ % 2 == 0) { // Every other attempt, since a seed may come back.
-      ask(spares.get(nextSpare / 2 % spares.size()));
+    List<Address> seeds = contact.seeds();
+    askedASpare =
+        !askedASpare
+            && !spares.isEmpty()
+            && (seedsAsked >= seeds.size() || unreachable.containsAll(seeds));
+    if (askedASpare) {
+      ask(spares.get(nextSpare++ % spares.size()));
     } else {
-      ask(contact.seeds().get(nextSeed++ % contact.seeds().size()));
+      seedsAsked++;
+      ask(seeds.get(nextSeed++ % seeds.size()));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
@@ -46,6 +47,48 @@ class CallTest {
     answer(1, new Result.Done());
 
     assertThat(results).isEmpty();
+  }
+
+  @Test
+  void aSeedThatHasNoClusterTakesTurnsWithASpare() {
+    contact.learnSpares(Address.parseAll("copy:1,spare:2"));
+    start(contact.withProof(new Request.Prove("secret")));
+    refuseThrice();
+
+    assertThat(fake.addresses).isEqualTo(Address.parseAll("copy:1,spare:2,copy:1,spare:2"));
+  }
+
+  @Test
+  void aSeedThatWelcomesAndNeverAnswersGivesWayToASpare() {
+    contact.learnSpares(Address.parseAll("spare:2"));
+    start(contact);
+    welcome(0, COPY);
+    runTimers(); // The attempt ends.
+    runTimers();
+
+    assertThat(fake.addresses).isEqualTo(Address.parseAll("copy:1,spare:2"));
+  }
+
+  @Test
+  void aCallForOneNodeAsksNoSpare() {
+    contact.learnSpares(Address.parseAll("spare:2"));
+    start(contact.withSeeds(Address.parseAll("leader:3")));
+    refuseThrice();
+
+    assertThat(fake.addresses).hasSize(4).containsOnly(new Address("leader", 3));
+  }
+
+  private void refuseThrice() {
+    for (int dial = 0; dial < 3; dial++) {
+      reply(dial, new Reply.Goodbye(new Problem(Problem.Code.UNAVAILABLE, "not in cluster 7")));
+      runTimers();
+    }
+  }
+
+  private void runTimers() {
+    for (int due = fake.timers.size(); due > 0; due--) {
+      fake.timers.remove().run();
+    }
   }
 
   private void start(Contact from) {

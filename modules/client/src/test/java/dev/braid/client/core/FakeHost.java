@@ -15,6 +15,7 @@ public final class FakeHost implements Loop, Connection {
   public final Queue<Runnable> tasks = new ArrayDeque<>();
   public final Queue<Runnable> timers = new ArrayDeque<>();
   public final List<Connection.Listener> dialled = new ArrayList<>();
+  public final List<Address> addresses = new ArrayList<>();
   public final List<byte[]> sent = new ArrayList<>();
   public final Host host = new Host(this, this::dial, new Random(1));
   public long now = 1;
@@ -34,6 +35,7 @@ public final class FakeHost implements Loop, Connection {
 
   private Connection dial(Address address, Connection.Listener listener) {
     dialled.add(listener);
+    addresses.add(address);
     return this;
   }
 
