@@ -42,14 +42,10 @@ final class Attempt implements AutoCloseable {
   private static final Duration MANIFEST_SPACING = Duration.ofMillis(335);
   private static final Duration TICK = Duration.ofSeconds(1);
 
-  /** An observation opens a connection to every node. There is one for each tick. */
-  private static final Duration OBSERVER_PAUSE = Duration.ofMillis(900);
-
   private static final Duration INDEXER_PAUSE = Duration.ofMinutes(1);
 
   private final Archive archive;
   private final Admin admin;
-  private final Identity identity;
   private final Producer receipts;
   private final Indexer indexer;
   private final ManifestWatch manifests;
@@ -57,14 +53,11 @@ final class Attempt implements AutoCloseable {
   private final List<Copier> copiers;
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
   private CompletableFuture<?> indexing = CompletableFuture.completedFuture(null);
-  private CompletableFuture<?> observing = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> watching = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> following = CompletableFuture.completedFuture(null);
-  private long observeAt = System.nanoTime();
-  private volatile Optional<Observation> observed = Optional.empty();
 
   Attempt(Braid braid, Archive archive, Opening.Opened opened, RollbackWatch rollbacks) {
-    this.identity = opened.newest().start().identity();
+    Identity identity = opened.newest().start().identity();
     ArchiveNames names = ArchiveNames.of(archive.topic(), identity.id());
     this.archive = archive;
     this.manifests = new ManifestWatch(archive, opened.newest());
@@ -72,6 +65,8 @@ final class Attempt implements AutoCloseable {
     this.admin = braid.admin();
     this.indexer = new Indexer(archive, Index.MOST_MANIFESTS);
     this.receipts = braid.producer(names.receipts());
+    Observer observer =
+        new Observer(() -> Observation.take(admin, identity), background, System::nanoTime);
     this.copiers =
         List.of(
             braid.copier(opened.topic(), names.group(), COPIER, new Uploader()),
@@ -79,7 +74,7 @@ final class Attempt implements AutoCloseable {
                 names.receipts(),
                 names.group(),
                 KEEPER,
-                spaced(new Keeper(archive, this::observe, this::index))));
+                spaced(new Keeper(archive, () -> Optional.of(observer.recent()), this::index))));
   }
 
   /** Returns once it has been told to stop, and throws whatever fails first. */
@@ -161,17 +156,6 @@ final class Attempt implements AutoCloseable {
 
   private void send(byte[] receipt) {
     receipts.send(Message.of("receipts", "", receipt)).join();
-  }
-
-  /** The last observation, so that a node which is slow to answer delays no manifest. */
-  private Optional<Observation> observe() {
-    if (observing.isDone() && System.nanoTime() - observeAt >= 0) {
-      observeAt = System.nanoTime() + OBSERVER_PAUSE.toNanos();
-      observing =
-          CompletableFuture.runAsync(() -> observed = Observation.take(admin, identity), background)
-              .exceptionally(failure -> warn("groups' progress is not being archived", failure));
-    }
-    return observed;
   }
 
   private void index(Manifest newest) {
