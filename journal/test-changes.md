@@ -1362,3 +1362,23 @@ The same reader wrote none of these, and read them without running them.
 | `RolledBackCatalogTest` | Waits 400 s before its snapshots, not 3 | Stricter. A parent lane held back the trim that it tests. The fault and assertions are the same |
 
 This reader moved the steps of `GrpcCrowdIT` and `SlowLedgerIT` into shared methods, with the same sizes and limits. Nobody else has read that change yet.
+
+## Since 212b07b6
+
+Two testers (models) that wrote none of these read them. Only the replacements of `RareSeedsTest` were also run without their fixes.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `PlantedBugsTest` (f3e442a5, 3d64881f) | Two bugs are planted in both of their guards | As strict. Nothing now shows that the log's own guard against a skipped number is needed |
+| `HistoryStampsTest` (6ff2045f) | No longer asserts that an old stamp is forgotten | Stricter |
+| `RareSeedsTest` (69a0fd60) | Three scripted cases replace five seeds | **Weaker:** nothing replaces 91002867, which guarded de95793e, or the marked 91001577 |
+| The simulator's `Operator` (69a0fd60) | Looks a second time at a log that a bond holds | Acceptable, but it counts bound-without-a-controller as restart-beside-an-outage |
+| `NamedLimitsTest` (fa7f3187) | `SilentNamesTest` replaces a case that faked 7 days | **Weaker:** the old case could not stay, but no test now replays a silent name through a leader |
+| `bytes-5.txt` (3ba35c69) | One line of the unreleased format was edited by hand | As strict. No sample has that state without its new row |
+| `TrackerIT` (5154f563), `MirrorGapsIT` (8f9ddec8) | Unmarked; set-ups use a stopped archive | Stricter. One case could pass whatever the standby did |
+| `Wire` (934447c2), scripts' signals and ports (8d141130) | Harness only | As strict |
+| `OpenBugsIT` (4013dd38) | check-misses-its-times may pass | Weaker, and right: it misses only in some runs |
+| `ProvedDuplicatesTest` (ca337381) | Wants a conflict, not "unknown" | Stricter |
+| The TypeScript test of timers (92b63b78) | One call between timers, not up to eight | Stricter |
+| `InboxTest` (08532ec7) | A case went with its method, for one in `GrpcReconnectionIT` | As strict |
+| `switch-passes-an-overtaken-mirror` | Accepts a copier that refuses to start | As strict. It has since been made to want the right refusal |
