@@ -1,6 +1,6 @@
 # copy-claims-what-it-never-had
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -31,12 +31,21 @@ By reading, the same holds after `--messages unhandled`, for the span that a for
 
 ## Fix
 
-None was tried. A standby and a restored topic could count as having dropped all before they were created, unless their source had dropped nothing.
+A log dates every lane of a standby or a restore when that topic changes, which it does last as it begins to take writes. The time goes where the time of the lane's last copy went, so no format changes, and an empty lane has one too.
+
+`LiveLanes.uncopiedMillis` asks for it. A read, a trace and a new archive count all before it as dropped, and a bookmark keeps that. So one rule covers what had expired at the source, what `--messages unhandled` or an early manifest left out, and what a forced promotion lost. A standby claims no span. The lanes into which a rollback copies are not asked, so a topic that was never a copy answers as before.
+
+The time of the topic's creation would have needed no broker. But nothing else tells an empty copy from a new topic, and a forced promotion loses later messages.
+
+Format 4 cannot store the time: [that rest](old-copies-claim-too-much.md) is open.
 
 ## Cost
 
-None.
+- A read of a copy says that earlier messages may have expired, even if the copy is whole. It prints the same messages.
+- A span that ends between the last copy and the promotion is now partial too, in a lane that has messages.
+- A bookmark that was made at a copy without an archive may be refused with one, though it missed nothing.
+- Each read and trace makes one more call for each lane.
 
 ## Test
 
-[Its script](../../testing/repro/standbys/copy-claims-what-it-never-had).
+`CopiedTopicIT`, for a standby, an empty restore, a forced promotion and an archive at the new site. `CopyTimesTest` for the time, and `LiveLanesTest` for a rollback's lanes. [Its script](../../testing/repro/standbys/copy-claims-what-it-never-had) showed 0 of 6 false claims after the fix.

@@ -144,10 +144,10 @@ def main(out):
         b.kill(h)
     for it in [b.spawn(None, "plans", "java", "Copies", "plans", out / f"archive{era}", stdout=(out / f"plans{era}").open("w")) for era in range(3)]:
         it.wait()
-    return judge(out, final, archives, restored, ends, forced, time.time() - b.now())
+    return judge(out, final, archives, restored, ends, forced, retention, time.time() - b.now())
 
 
-def judge(out, final, archives, restored, ends, forced, origin):
+def judge(out, final, archives, restored, ends, forced, retention, origin):
     cases, breaks, rows = Counter(), defaultdict(list), defaultdict(list)
 
     def check(promise, ok, *why):
@@ -189,7 +189,7 @@ def judge(out, final, archives, restored, ends, forced, origin):
         for n in acked:
             answers[n][2] != era or check("H3", n in has, era, n)
             answers[n][2] != era or check("N73", sent[n] < ends[era], era, n)
-    if '"earlier_expired":false' in final:
+    if retention == "24h" or '"earlier_expired":false' in final:  # A read of a copy says true.
         check("H11", owed <= set(lists["final"]), sorted(owed - set(lists["final"]))[:9])
     not restored or check("H6", sorted(lists["restored"]) == sorted(lists["archive1"]))
     check("J21", not rows["N"], rows["N"][:2])

@@ -260,6 +260,13 @@ public final class Bookmark {
     return droppedMillis < query.fromMillis() ? 0 : droppedMillis;
   }
 
+  /** What a copy never had counts as dropped. A bookmark of another topic is left as it is. */
+  public void noteUncopied(LiveLanes lanes) {
+    if (clusterId == 0 || isOf(lanes.clusterId(), lanes.topic().id())) {
+      noteDropped(lanes.uncopiedMillis());
+    }
+  }
+
   public void noteDropped(long millis) {
     droppedMillis = Math.max(droppedMillis, millis);
   }

@@ -5,6 +5,7 @@ import dev.braid.client.BraidException;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.HistoryStamps;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Page;
@@ -236,7 +237,7 @@ public final class LiveLanes {
    * copying, so a span that ends by then may lack messages that were first saved in it.
    */
   public long copiedMillis() {
-    if (topic.role() == TopicRole.STANDBY || topic.isBeingRestored()) {
+    if (isStillCopying()) {
       return STILL_COPYING;
     }
     return located.values().stream()
@@ -255,6 +256,39 @@ public final class LiveLanes {
     }
     return Math.max(
         undated, unlessExpired(() -> admin.dateCopies(lane.id())).orElse(extent.timeMillis()));
+  }
+
+  /**
+   * The time of day until which the topic was a standby or was being restored; or 0. It may never
+   * have had what its source saved by then. Once the lanes of that time are retired, {@link
+   * #droppedMillis()} is later.
+   */
+  public long uncopiedMillis() {
+    if (isStillCopying()) {
+      return timeMillis().orElse(Era.timeOfDay(topic.createdMillis()));
+    }
+    return located.values().stream()
+        .filter(it -> it.extent.timeMillis() > 0 && !isOfRollback(it))
+        .gather(Gatherers.mapConcurrent(CONCURRENT_CALLS, this::uncopiedMillis))
+        .reduce(0L, Math::max);
+  }
+
+  /** If it has just been retired, its heirs were born later. */
+  private long uncopiedMillis(Located lane) {
+    return unlessExpired(() -> admin.dateCopies(lane.id())).orElseGet(() -> droppedMillisNow(lane));
+  }
+
+  private boolean isStillCopying() {
+    return topic.role() == TopicRole.STANDBY || topic.isBeingRestored();
+  }
+
+  /** Its copies are of the topic's own messages. Neither the topic nor a seal began it. */
+  private static boolean isOfRollback(Located lane) {
+    LaneInfo.Origin origin = lane.lane.origin();
+    return !Ids.isStarting(lane.id())
+        && lane.extent.earlier().isEmpty()
+        && origin.depth() == 0
+        && origin.quietMillis() == 0;
   }
 
   /** Whether some of a lane's wanted positions were in a parent that retention has removed. */

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Problem;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Optional;
@@ -62,19 +64,40 @@ class LiveLanesTest {
         .containsExactly(5L);
   }
 
+  @Test
+  void theCopiesOfARollbackDoNotMakeTheTopicACopy() {
+    long starting = Ids.of(1, 1);
+    ClusterView view = view(lane(starting, 0, END, 0), lane(Ids.of(2, 1), 0, END, 0));
+    var extent = new LaneExtent(0, 0, 0, 0, 0, 0, false, List.of(), 9, Optional.empty(), List.of());
+    for (long promoted : new long[] {0, 5}) {
+      InvocationHandler answers =
+          (_, method, arguments) ->
+              switch (method.getName()) {
+                case "cluster" -> view;
+                case "locateTimes" -> extent;
+                case "dateCopies" -> arguments[0].equals(starting) ? promoted : 7L;
+                default -> throw new AssertionError(method);
+              };
+      assertThat(new LiveLanes(admin(answers), "pay", Query.ALL).uncopiedMillis())
+          .isEqualTo(promoted);
+    }
+  }
+
   /** It has no cached view, which may be of any age. */
   private Admin admin(ClusterView first, ClusterView later) {
     var next = new AtomicReference<>(first);
+    return admin(
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "cluster" -> next.getAndSet(later);
+              case "locateTimes" -> extentOf((long) arguments[0]);
+              default -> throw new AssertionError(method);
+            });
+  }
+
+  private static Admin admin(InvocationHandler answers) {
     return (Admin)
-        Proxy.newProxyInstance(
-            Admin.class.getClassLoader(),
-            new Class<?>[] {Admin.class},
-            (_, method, arguments) ->
-                switch (method.getName()) {
-                  case "cluster" -> next.getAndSet(later);
-                  case "locateTimes" -> extentOf((long) arguments[0]);
-                  default -> throw new AssertionError(method);
-                });
+        Proxy.newProxyInstance(Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, answers);
   }
 
   private LaneExtent extentOf(long lane) {

@@ -17,7 +17,7 @@ import java.util.Optional;
  *
  * @param lanes oldest first
  * @param complete if false, the search stopped short, and the cluster may have earlier messages
- * @param droppedMillis the time up to which retention may have dropped some; or 0
+ * @param droppedMillis the time up to which some may have been dropped, or never copied; or 0
  */
 public record Trace(List<Long> lanes, List<Step> messages, boolean complete, long droppedMillis) {
   private static final int MOST_MESSAGES = 200;
@@ -41,11 +41,12 @@ public record Trace(List<Long> lanes, List<Step> messages, boolean complete, lon
     Search search = new Search(live, query, deadline);
     List<LiveLanes.Located> lanes = live.parentsFirst();
     boolean complete = lanes.reversed().stream().allMatch(search::backThrough);
+    long uncopied = live.uncopiedMillis();
     return new Trace(
         lanes.stream().map(LiveLanes.Located::id).toList(),
         List.copyOf(search.found),
         complete,
-        live.droppedMillis());
+        Math.max(live.droppedMillis(), uncopied < query.fromMillis() ? 0 : uncopied));
   }
 
   /** A lane may be too long to read in time, so it is read from its end, in strides that grow. */

@@ -74,6 +74,31 @@ class CopiedTopicIT {
     }
   }
 
+  @Test
+  void anEmptyCopyClaimsNothingThatItsSourceSaved() throws IOException {
+    copiers.getFirst().destroyForcibly().onExit().join();
+    release.succeed("produce pay --key shop" + at(east), "lost\n");
+    Instant saved = Instant.parse(awaitTimes("pay --offline --archive east", 1).getFirst());
+    assertThat(release.succeed("read pay" + at(east), "").err()).contains("topic's beginning");
+    assertClaimsOnlyAfter(saved, west.admin.cluster().topics().getFirst().name() + at(west));
+    release.succeed("archive restore pay --archive east --as back --at 0" + at(west), "");
+    release.succeed("mirror promote pay --force" + at(west), "");
+    startCopier("archive run pay --archive west" + at(west), "archiving pay");
+
+    assertClaimsOnlyAfter(saved, "back" + at(west));
+    assertClaimsOnlyAfter(saved, "pay --key shop --bookmark place" + at(west));
+    assertClaimsOnlyAfter(saved, "pay --archive west" + at(west));
+    assertClaimsOnlyAfter(saved, "pay --offline --archive west");
+  }
+
+  private void assertClaimsOnlyAfter(Instant saved, String place) {
+    Release.Ended read = release.succeed("read " + place + " --json", "");
+    assertThat(ReadIT.field(read, "value")).isEmpty();
+    assertThat(read.err()).contains("\"earlier_expired\":true");
+    String from = read.err().replaceFirst("(?s).*\"from\":\"([^\"]+)\".*", "$1");
+    assertThat(Instant.parse(from)).isAfter(saved);
+  }
+
   private void assertPartial(String place, String end) {
     assertThat(release.fail(1, "read " + place + " --json --to " + end, ""))
         .contains("\"gaps\":true");

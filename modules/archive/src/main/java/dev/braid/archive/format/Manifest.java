@@ -37,7 +37,7 @@ public record Manifest(
   /**
    * How the archive began. A seek gives a group another ID, and might leave a gap.
    *
-   * @param droppedMillis the time up to which retention had already dropped messages; or 0
+   * @param droppedMillis the time up to which messages were already dropped, or never copied; or 0
    */
   public record Start(Identity identity, int copiersGroup, int keeperGroup, long droppedMillis) {}
 }

@@ -151,12 +151,22 @@ final class Opening {
     Observation observation = Observation.take(admin, view, topic);
     requireNoneOwed(observation, admin, names);
     return new Manifest(
-        startOf(view, identity, names, lanes.droppedMillis()),
+        startOf(view, identity, names, lackedMillis(lanes)),
         0,
         view.topic(names.receipts()).orElse(topic).createdMillis(),
         List.of(),
         starts.rows(),
         observation.update(empty, starts, 0));
+  }
+
+  /**
+   * What a copy never had counts as dropped. If copies were dropped too, it is later than that time
+   * as a bookmark has it, so that one which has yet to give them is still refused.
+   */
+  private static long lackedMillis(LiveLanes lanes) {
+    long dropped = lanes.droppedMillis();
+    long uncopied = lanes.uncopiedMillis();
+    return dropped == 0 ? uncopied : Math.max(dropped, uncopied + 1);
   }
 
   private static void requireNoneOwed(Observation observation, Admin admin, ArchiveNames names) {

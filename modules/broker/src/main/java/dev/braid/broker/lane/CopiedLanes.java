@@ -10,6 +10,8 @@ import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,10 +93,29 @@ final class CopiedLanes {
     }
   }
 
+  /**
+   * Dates every lane of a standby or a restore when that topic changes, as it does last when it
+   * begins to take writes. Until then its source may have saved what no lane here ever got.
+   */
+  void adopt(Command.Adopt before, Command.Adopt after, int format) {
+    for (TopicInfo topic : before.topics()) {
+      boolean isCopy = topic.role() == TopicRole.STANDBY || topic.isBeingRestored();
+      if (isCopy && format >= TIMES_FORMAT && !after.topics().contains(topic)) {
+        lanes.all().stream()
+            .filter(it -> it.info().topic() == topic.id())
+            .forEach(it -> date(it, lanes));
+      }
+    }
+  }
+
+  private static void date(Lane lane, Lanes lanes) {
+    lane.copiedMillis = Math.max(lane.copiedMillis, Era.timeOfDay(lanes.clock().timeMillis()));
+  }
+
   /** Saves records that no producer's sequence has to admit. */
   static void add(List<ByteSlice> records, Lanes lanes, Lane lane, Entry entry, byte[] frame) {
     if (entry.format() >= TIMES_FORMAT && !records.isEmpty()) {
-      lane.copiedMillis = Math.max(lane.copiedMillis, Era.timeOfDay(lanes.clock().timeMillis()));
+      date(lane, lanes);
     }
     for (ByteSlice record : records) {
       long position = Records.position(frame, record.from(), record.length());

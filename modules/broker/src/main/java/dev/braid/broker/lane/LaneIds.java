@@ -46,7 +46,7 @@ public final class LaneIds {
 
   /** Counts this ID, and all of its kind below it, as used. */
   void skipTo(long id) {
-    if (isStarting(id)) {
+    if (Ids.isStarting(id)) {
       onStartingLane(id);
     } else {
       lastNumber = Math.max(lastNumber, Ids.numberOf(id));
@@ -72,21 +72,17 @@ public final class LaneIds {
 
   /** Whether the ID has been used, or can no longer be. */
   boolean isPast(long id) {
-    return Ids.numberOf(id) <= (isStarting(id) ? lastStartingNumber : lastNumber)
+    return Ids.numberOf(id) <= (Ids.isStarting(id) ? lastStartingNumber : lastNumber)
         && !isReserved(id);
   }
 
   boolean mayCome(long id) {
-    return isStarting(id) ? Ids.numberOf(id) > lastStartingNumber : isReserved(id);
-  }
-
-  private static boolean isStarting(long id) {
-    return Ids.numberOf(id) % 2 == 1;
+    return Ids.isStarting(id) ? Ids.numberOf(id) > lastStartingNumber : isReserved(id);
   }
 
   private boolean isReserved(long id) {
     Map.Entry<Long, Reservation> reserved = reservations.floorEntry(id);
-    return !isStarting(id)
+    return !Ids.isStarting(id)
         && reserved != null
         && id < reservedId(reserved.getKey(), reserved.getValue().count());
   }

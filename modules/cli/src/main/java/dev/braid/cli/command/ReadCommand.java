@@ -178,6 +178,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
           LiveLanes lanes = new LiveLanes(admin, topic, bookmark.query());
           reachedMillis = lanes.timeMillis().orElse(beganMillis);
           noteCopies(lanes::copiedMillis);
+          bookmark.noteUncopied(lanes);
           return store.isGiven()
               ? store.use(topic, archive -> readBoth(admin, lanes, archive))
               : LiveReader.read(lanes, bookmark, this);
@@ -187,7 +188,11 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   private boolean readOffline(Archive archive) {
     archiveWritten = Instant.ofEpochMilli(archive.newest().timeMillis()).toString();
     noteCopies(archive::copiedMillis);
-    return ArchiveReader.read(archive, bookmark, this);
+    boolean finished = ArchiveReader.read(archive, bookmark, this);
+    if (archive.copiedMillis() == LiveLanes.STILL_COPYING) {
+      bookmark.noteDropped(archive.newest().timeMillis()); // It does not know when that ended.
+    }
+    return finished;
   }
 
   private boolean readBoth(Admin admin, LiveLanes lanes, Archive archive) {

@@ -26,4 +26,9 @@ public final class Ids {
   public static long numberOf(long id) {
     return id / LOGS;
   }
+
+  /** Whether a lane is one of those with which its topic was created. */
+  public static boolean isStarting(long lane) {
+    return numberOf(lane) % 2 == 1;
+  }
 }

@@ -54,6 +54,21 @@ class CopyTimesTest {
     assertThat(dateOf(lane)).isEqualTo(millis);
   }
 
+  @Test
+  void aLaneWithNoCopyHasTheTimeAtWhichItsRestoreEnded() {
+    long lane = restoring("payments");
+    long other = restoring("other");
+    copy(other, 0);
+    int topic = admin.openLanes("payments" + TopicInfo.RESTORING).getFirst().topic();
+    admin.call(new Operation.FinishRestore("payments", topic), Result.Done.class);
+    cluster.world().runFor(2 * SECOND);
+    long millis = dateOf(lane);
+    assertThat(millis).isGreaterThanOrEqualTo(dateOf(other));
+
+    admin.call(new Operation.AlterTopic("payments", TopicSettings.DEFAULT), Result.Done.class);
+    assertThat(dateOf(lane)).isEqualTo(millis);
+  }
+
   private long restoring(String topic) {
     admin.createTopic(topic + TopicInfo.RESTORING, 1, BY_HAND);
     cluster.world().runFor(2 * SECOND);
