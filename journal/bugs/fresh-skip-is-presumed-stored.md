@@ -15,11 +15,11 @@ A search answered "too old to tell" whenever any ancestor was retired or trimmed
 ## Fix
 
 A lower number now rules out the ancestors of its lane, as it did the earlier part of that lane. The row fails as unknown, with any option (`ReadBacks`).
-A lower number also rules out the site from which the topic was switched. A row with no lower one in its lanes [is still presumed](lone-skip-is-presumed-stored.md).
+A lower number also rules out the site from which the topic was switched, unless it is [a copy from another position](switch-stops-an-honest-replay.md). A row with no lower one in its lanes [is still presumed](lone-skip-is-presumed-stored.md).
 
 ## Cost
 
-An honest row that expired with one parent of a merge is not presumed while the child retains a lower number that was sent to the other. Nor is one that expired before a mirror began, while its lane at the new site has a lower number from another of the source's lanes. Both fail as unknown.
+An honest row that expired with one parent of a merge is not presumed while the child retains a lower number that was sent to the other. It fails as unknown.
 
 ## Test
 

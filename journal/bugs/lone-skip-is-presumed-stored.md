@@ -14,6 +14,8 @@ It takes a producer that breaks the second rule of numbering, and either `replay
 
 A search suspects a skip only if it finds a lower number of the name in the row's lane or its ancestors. Here there is none, and the lane has been trimmed. The name's floor has passed the row, so the watermarks no longer say how far it had got in that lane.
 
+After a planned switch, a lower number of another sub-key [does not count if it may be a copy](switch-stops-an-honest-replay.md), and the lane need not have been trimmed. Any record may be one in a topic from format 4, or in an ancestor in another log, since no message between logs dates a lane's copies. A search that has no room left for positions may miss one of the same sub-key too.
+
 ## Why it is open
 
 No fix was built. These were weighed.

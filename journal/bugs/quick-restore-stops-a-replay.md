@@ -20,11 +20,11 @@ With one failing order instead of two, the marks cover only that order. The repl
 The restore marks the whole span of the positions that it imports, up to their highest number (`SpareNames.infer`). The marks are true, but the handled rows under them were left out on purpose.
 The search finds a lower number of another sub-key, so `ReadBacks.beforeTheLanes` answers `UNLIKELY`, which no option confirms. That takes what is missing to be a prefix of the lane, as retention leaves it. This scope leaves out a prefix of each sub-key.
 
-By reading, no failing order is needed: it is enough that the group had got further in one slice, or in one child of a starting lane, than in another.
+By reading, no failing order is needed: it is enough that the group had got further in one slice, or in one child of a starting lane, than in another. The same holds for a name whose marks were inferred after a forced promotion, if its source's lanes had been trimmed apart. A later switch changes neither.
 
 ## Why it is open
 
-No fix was built. To presume such a row unless its own sub-key has a lower one would let the replay through. But it would also confirm a row that was skipped, or that [a false mark](copy-of-a-copy-covers-a-gap.md) covers, and that is a loss. The restore would have to record its scope, and mark the rows that it leaves out.
+No fix was built for a restore. To presume such a row unless its own sub-key has a lower one would let the replay through. But it would also confirm a row that was skipped, or that [a false mark](copy-of-a-copy-covers-a-gap.md) covers, and that is a loss (`SkippedRowsTest.aRowUnderAnInferredMarkIsNotPresumed`). So that rule holds [only for marks that no site inferred](switch-stops-an-honest-replay.md). The restore would have to record its scope, and mark the rows that it leaves out.
 
 ## Test
 

@@ -7,6 +7,7 @@ import dev.braid.protocol.model.Records;
 import dev.braid.protocol.wire.Operation.ReadLane;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * Collects one named producer's records from one lane, from its end backwards, in windows that
@@ -21,6 +22,9 @@ final class NumberScan {
   final Range range;
   private final long producer;
   private final NavigableMap<Long, Long> fingerprints = new TreeMap<>();
+
+  /** Null if any lower number suggests a skip. */
+  private final LowerNumbers lower;
 
   /** The lowest number in the windows that it has finished. */
   private long lowestPassed = Long.MAX_VALUE;
@@ -39,7 +43,8 @@ final class NumberScan {
 
   private boolean hasEnded;
 
-  NumberScan(long lane, Range range, long producer) {
+  NumberScan(long lane, Range range, long producer, LowerNumbers lower) {
+    this.lower = lower;
     this.lane = lane;
     this.range = range;
     this.producer = producer;
@@ -49,21 +54,21 @@ final class NumberScan {
     return !hasEnded && (!rises || number <= lowestPassed);
   }
 
-  boolean hasPassedBelow(long number) {
-    return lowestPassed < number;
+  boolean suggestsSkipOf(long number, long position) {
+    return lowestPassed < number && (lower == null || lower.hasBelow(number, position));
   }
 
   boolean hasDropped(long number) {
     return number > keptUpTo;
   }
 
-  Comparison compare(long number, long fingerprint, boolean rises) {
+  Comparison compare(long number, long position, long fingerprint, boolean rises) {
     Long stored = fingerprints.get(number);
     if (stored != null) {
       return stored == fingerprint ? Comparison.SAME : Comparison.DIFFERENT;
     } else if (hasEnded && !isCutShort) {
       return Comparison.ABSENT;
-    } else if (number > lowestPassed) {
+    } else if (suggestsSkipOf(number, position)) {
       return rises ? Comparison.ABSENT : Comparison.UNLIKELY;
     }
     return Comparison.UNKNOWN;
@@ -73,17 +78,25 @@ final class NumberScan {
     return new ReadLane(lane, range, offset);
   }
 
-  /** Keeps no number below {@code lowestWanted}. */
-  void onPage(Page page, long lowestWanted) {
+  /** Keeps no number below {@code lowestWanted}, and only those positions that it has room for. */
+  void onPage(Page page, long lowestWanted, LongPredicate hasRoomFor) {
     if (page.from() > offset) {
       isCutShort = true;
       lowestSeen = lowestPassed; // Retention may have overtaken it in the middle of a window.
+      if (lower != null && offset > start) {
+        lower.clear();
+      }
     }
     for (Page.Reader items = new Page.Reader(page); items.hasNext(); ) {
-      byte[] record = items.nextItem().record();
+      Page.Item item = items.nextItem();
+      byte[] record = item.record();
       if (Records.producer(record, 0) == producer) {
         long number = Records.counter(record, 0, record.length);
         lowestSeen = Math.min(lowestSeen, number);
+        if (lower != null) {
+          long position = Records.position(record, 0, record.length);
+          lower.note(number, position, item.logTimeMillis(), hasRoomFor.test(position));
+        }
         if (lowestWanted <= number && number <= keptUpTo) {
           fingerprints.put(number, Records.id(record, 0, record.length).fingerprint());
         }
@@ -111,6 +124,10 @@ final class NumberScan {
 
   int size() {
     return fingerprints.size();
+  }
+
+  int positions() {
+    return lower == null ? 0 : lower.positions();
   }
 
   /** A replay needs its lowest numbers first. */

@@ -40,6 +40,9 @@ final class ReadBacks {
   /** Of all searches together. Each takes about 90 bytes. */
   private static final int MOST_NUMBERS = 1 << 16;
 
+  /** The same, of {@link LowerNumbers}. Beyond it, a search notes only those that it reads for. */
+  private static final int MOST_POSITIONS = 1 << 14;
+
   private static final int MOST_SCANS = 1 << 13;
 
   /** A search that nobody has asked for so long is dropped. It outlasts a gRPC client's retries. */
@@ -59,6 +62,7 @@ final class ReadBacks {
   private final SequencedSet<Search> turns = new LinkedHashSet<>();
   private int reads;
   private int numbers;
+  private int positions;
   private int scanCount;
 
   ReadBacks(LeaderContext context, BiConsumer<ReadLane, Consumer<Result>> reader) {
@@ -113,6 +117,7 @@ final class ReadBacks {
     byKey.remove(search.key, List.of());
     scanCount -= search.scans.size();
     search.scans.forEach(scan -> numbers -= scan.size());
+    search.scans.forEach(scan -> positions -= scan.positions());
   }
 
   private void readMore() {
@@ -173,11 +178,22 @@ final class ReadBacks {
           lanes.values().stream()
               .flatMap(it -> it.parents().stream())
               .allMatch(it -> lineage.hasLane(it) || context.lanes().get(it) != null);
+      // Under a mark that may be false, any lower number must keep a row from being presumed.
+      boolean isVouchedFor = context.lanes().namedProducers().isVouchedFor(first);
       for (LaneInfo each : lanes.values().stream().sorted(LaneInfo.PARENTS_FIRST).toList()) {
         long start = Math.max(each.range().start(), lane.range().start());
         long end = Math.min(each.range().end(), lane.range().end());
-        scans.addFirst(new NumberScan(each.id(), new Range(start, end), key.producer));
+        LowerNumbers lower = isVouchedFor ? new LowerNumbers(copiedMillisOf(each)) : null;
+        scans.addFirst(new NumberScan(each.id(), new Range(start, end), key.producer, lower));
       }
+    }
+
+    /** Only a lane's own log knows, and format 4 kept no such time. */
+    long copiedMillisOf(LaneInfo info) {
+      Lane lane = context.lanes().get(info.id());
+      return lane != null && context.metadata().lastChanges().creationOf(info.topic()).isPresent()
+          ? lane.copiedMillis()
+          : LowerNumbers.UNDATED;
     }
 
     boolean serves(Append append) {
@@ -200,13 +216,13 @@ final class ReadBacks {
       long fingerprint = Records.id(append.bytes(), append.recordAt(), append.length).fingerprint();
       int lowerEpoch =
           scansOf(append.position)
-              .filter(it -> it.hasPassedBelow(asked))
+              .filter(it -> it.suggestsSkipOf(asked, append.position))
               .mapToInt(it -> lanes.get(it.lane).epoch())
               .max()
               .orElse(-1);
       Set<Comparison> found = EnumSet.of(beforeTheLanes(append, lowerEpoch >= 0));
       for (NumberScan scan : scansOf(append.position).toList()) {
-        Comparison its = scan.compare(asked, fingerprint, rises);
+        Comparison its = scan.compare(asked, append.position, fingerprint, rises);
         boolean isTooOld = its == Comparison.UNKNOWN && lanes.get(scan.lane).epoch() < lowerEpoch;
         found.add(isTooOld ? Comparison.UNLIKELY : its);
       }
@@ -272,8 +288,11 @@ final class ReadBacks {
       isReading = false;
       if (searches.contains(this) && result instanceof Result.Messages(Page page)) {
         numbers -= scan.size();
-        scan.onPage(page, lowest);
+        positions -= scan.positions();
+        scan.onPage(
+            page, lowest, it -> it == position || positions + scan.positions() < MOST_POSITIONS);
         numbers += scan.size();
+        positions += scan.positions();
         turns.add(this);
         makeRoom();
       } else if (searches.contains(this)

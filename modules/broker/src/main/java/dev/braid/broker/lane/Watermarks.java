@@ -46,6 +46,9 @@ record Watermarks(
   /** The digest of that first, if only copied records told of the name. */
   private static final int INFERRED = 1;
 
+  /** The same, if a switch has carried them since. That makes them no truer. */
+  private static final int ONCE_INFERRED = 3;
+
   /** They cover nothing: see {@link WatermarkTable#noteLapse}. */
   static final Watermarks LAPSE =
       new Watermarks(SpareNames.OWNER, 0, ELSEWHERE, 2, 0, Range.ALL.end(), 0, true, List.of());
@@ -110,13 +113,19 @@ record Watermarks(
     return beganElsewhere() && firstDigest == INFERRED;
   }
 
+  /** Whether a switch carried them, and only the producer's own appends made them. */
+  boolean areVouchedFor() {
+    return beganElsewhere() && firstDigest == 0;
+  }
+
   /**
    * As they are true of another site, whose lanes may never have had the oldest records. Whether a
    * principal's will last there depends on that site's format.
    */
   Watermarks abroad() {
+    int digest = beganElsewhere() && !areVouchedFor() ? ONCE_INFERRED : 0;
     return new Watermarks(
-        owner, floor, ELSEWHERE, 0, start, end, expiresAtMillis, isSpare(), marks);
+        owner, floor, ELSEWHERE, digest, start, end, expiresAtMillis, isSpare(), marks);
   }
 
   Watermarks asLasting() {
@@ -215,13 +224,14 @@ record Watermarks(
 
   Watermarks merge(Watermarks other) {
     long newFloor = Math.max(floor, other.floor);
-    Watermarks older =
-        first < other.first || (first == other.first && !areInferred()) ? this : other;
+    Watermarks older = first <= other.first ? this : other;
+    boolean isMixed =
+        beganElsewhere() && other.beganElsewhere() && firstDigest != other.firstDigest;
     return new Watermarks(
         isSpare() ? other.owner : owner,
         newFloor,
         older.first,
-        older.firstDigest,
+        isMixed ? ONCE_INFERRED : older.firstDigest,
         Math.min(start, other.start),
         Math.max(end, other.end),
         Math.max(expiresAtMillis, other.expiresAtMillis),

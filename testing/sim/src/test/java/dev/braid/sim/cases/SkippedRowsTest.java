@@ -1,9 +1,11 @@
 package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.SECOND;
+import static dev.braid.protocol.wire.NumberOutcome.DUPLICATE;
 import static dev.braid.protocol.wire.NumberOutcome.PRESUMED_DUPLICATE;
 import static dev.braid.protocol.wire.NumberOutcome.STORED;
 import static dev.braid.sim.cases.NamedCopy.message;
+import static dev.braid.sim.cases.NamedCopy.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
@@ -117,6 +119,93 @@ class SkippedRowsTest {
     assertThat(send(8, 9)).containsExactly(PRESUMED_DUPLICATE);
   }
 
+  /** Rows 3 to 9 expired with one of the source's lanes, while another kept rows 0 to 2. */
+  @ParameterizedTest(name = "in format {0}")
+  @ValueSource(ints = {4, 5})
+  void aCopyOfAnotherOrderDoesNotStopAReplayAfterASwitch(int format) {
+    start(format);
+    create(TOPIC);
+    replaying().sendRows(0, 10);
+    LaneInfo west = switchWith(range(0, 3));
+
+    assertThat(replaying().sendRows(2, 5))
+        .containsExactly(DUPLICATE, PRESUMED_DUPLICATE, PRESUMED_DUPLICATE);
+    assertThat(replaying().sendRows(9, 12)).containsExactly(DUPLICATE, STORED, STORED);
+    admin.move(west.id(), west.log() % 3 + 1);
+    cluster.world().runFor(2 * SECOND);
+    assertThat(replaying().sendRows(3, 9)).containsOnly(PRESUMED_DUPLICATE);
+  }
+
+  /** The seals leave the leader with no memory of the skip. */
+  @Test
+  void aRowThatIsSkippedAfterASwitchIsNotPresumed() {
+    start(5);
+    create(TOPIC);
+    replaying().sendRows(0, 10);
+    LaneInfo west = switchWith(range(0, 3));
+    replaying().sendRows(10, 12);
+    replaying().sendRows(13, 15);
+    LaneInfo moved = admin.move(west.id(), west.log() % 3 + 1);
+    cluster.world().runFor(2 * SECOND);
+    admin.move(moved.id(), west.log());
+
+    assertThat(replaying().sendRows(12, 13)).containsExactly(UNKNOWN);
+  }
+
+  /** A copy of a copy, which never got row 5, is promoted by force. A switch may follow. */
+  @ParameterizedTest(name = "after a switch: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRowUnderAnInferredMarkIsNotPresumed(boolean switches) {
+    start(5);
+    List<Long> copied = List.of(4L, 6L);
+    LaneInfo lane = create(STANDBY);
+    write(lane, copyOf(lane, copied));
+    admin.call(
+        new Operation.SetRole(STANDBY, lane.topic(), TopicRole.PRIMARY, 1), Result.Done.class);
+    if (switches) {
+      switchWith(copied);
+    }
+
+    assertThat(replaying().sendRows(5, 6)).containsExactly(UNKNOWN);
+  }
+
+  /** To a new topic of the same name, which gets only these rows. Each has its own order. */
+  private LaneInfo switchWith(List<Long> rows) {
+    LaneInfo east = admin.openLanes(TOPIC).getFirst();
+    var export = new Operation.ExportNumbers(east.id(), east.topic(), 0);
+    byte[] numbers = admin.call(export, Result.Numbers.class).rows();
+    admin.call(new Operation.DeleteTopic(TOPIC), Result.Done.class);
+    admin.createTopic(STANDBY, 1, TopicSettings.DEFAULT.withSplitting(false));
+    cluster.world().runFor(2 * SECOND);
+    LaneInfo west = admin.openLanes(STANDBY).getFirst();
+    write(west, copyOf(west, rows));
+    write(west, new StandbyWrite.Numbers(west.id(), numbers));
+    admin.call(
+        new Operation.SetRole(STANDBY, west.topic(), TopicRole.PRIMARY, 0), Result.Done.class);
+    return west;
+  }
+
+  private static StandbyWrite copyOf(LaneInfo lane, List<Long> rows) {
+    long id = Identities.ofNamedProducer("", TOPIC, "outbox");
+    List<ByteSlice> records =
+        rows.stream()
+            .map(it -> ByteSlice.of(Records.encodeNumbered(id, it, message("o" + it, "" + it))))
+            .toList();
+    return new StandbyWrite.Copy(
+        lane.id(), 70_001, Range.ALL, 0, rows.size(), range(0, rows.size()), records);
+  }
+
+  private void write(LaneInfo lane, StandbyWrite write) {
+    admin.call(
+        new Operation.WriteStandby(lane.id(), STANDBY, List.of(write)), Result.Written.class);
+  }
+
+  private NamedCopy replaying() {
+    NamedCopy copy = new NamedCopy(cluster, "", TOPIC, "outbox");
+    copy.isReplaying = true;
+    return copy;
+  }
+
   /** Each row has another order, so many lanes have none that is lower than row 10. */
   @Test
   @KnownBug(value = "lone-skip-is-presumed-stored", failure = "PRESUMED_DUPLICATE")
@@ -146,9 +235,7 @@ class SkippedRowsTest {
 
   /** From a new copy, with {@code replaying}. All are of one order. */
   private List<Object> send(long from, long to) {
-    NamedCopy copy = new NamedCopy(cluster, "", TOPIC, "outbox");
-    copy.isReplaying = true;
-    return copy.send(from, to, it -> message("order", "" + it));
+    return replaying().send(from, to, it -> message("order", "" + it));
   }
 
   private LaneInfo create(String topic) {
