@@ -163,6 +163,7 @@ class SkippedRowsTest {
     admin.call(
         new Operation.SetRole(STANDBY, lane.topic(), TopicRole.PRIMARY, 1), Result.Done.class);
     if (switches) {
+      cluster.world().runFor(2 * SECOND); // A standby would export nothing that it inferred.
       switchWith(copied);
     }
 
