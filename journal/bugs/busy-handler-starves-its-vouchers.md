@@ -52,7 +52,8 @@ Vouching throughout every call would be simpler, but each voucher has a link to 
 - By reading, a Python worker takes up to 1 s longer to join if its standby's gateway is silent, and about 0.25 s longer to stop or join again.
 - If its gateway has failed, a handler that never gives up the lock keeps its messages for a timeout from the worker's last request, which may be later than the call's start.
 
-A starved worker cannot replace its standby. So its call may still overlap another's if both gateways fail during it, or if it lists only one address, which resolves to one.
+A starved worker cannot replace its standby. So its call may still overlap another's [if both gateways fail during it, or if it lists only one address, which resolves to one](starved-handler-has-no-standby.md).
+A tester also found that [a standby may share its worker's gateway](standby-shares-its-gateway.md), and that one may vouch too late, in [Python](late-starved-call-is-vouched-too-late.md) and in [TypeScript](half-second-blocks-vouch-too-late.md).
 
 ## Test
 
