@@ -53,7 +53,7 @@ Vouching throughout every call would be simpler, but each voucher has a link to 
 - If its gateway has failed, a handler that never gives up the lock keeps its messages for a timeout from the worker's last request, which may be later than the call's start.
 
 A starved worker cannot replace its standby. So its call may still overlap another's [if both gateways fail during it, or if it lists only one address, which resolves to one](starved-handler-has-no-standby.md).
-A tester also found that [a standby may share its worker's gateway](standby-shares-its-gateway.md), and that one may vouch too late, in [Python](late-starved-call-is-vouched-too-late.md) and in [TypeScript](half-second-blocks-vouch-too-late.md).
+Three more holes have been fixed since: [a standby could share its worker's gateway](standby-shares-its-gateway.md), and one could vouch too late, in [Python](late-starved-call-is-vouched-too-late.md) and in [TypeScript](half-second-blocks-vouch-too-late.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # half-second-blocks-vouch-too-late
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -27,8 +27,14 @@ Python's `Vouchers._is_needed` vouches as soon as its ticks come late. `worker.t
 
 ## Fix
 
-None was built. `#needsVoucher` could be true whenever recent turns of the loop were slow, as in Python.
+`worker.ts` has Python's rule. For 2 s after two ticks have come over 0.4 s apart, a call that is over 0.1 s old is vouched for with no wait for doubt.
+
+In one run of the script, none of 12 calls overlapped.
+
+## Cost
+
+While its event loop is that slow, a worker in a call has two vouchers, each with a link to every node. The load was not measured.
 
 ## Test
 
-[Its script](../../testing/repro/gateways/half-second-blocks-vouch-too-late).
+"a call that slows the event loop is vouched for throughout", in `clients/test`, and [its script](../../testing/repro/gateways/half-second-blocks-vouch-too-late).

@@ -1,6 +1,6 @@
 # late-starved-call-is-vouched-too-late
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -23,8 +23,18 @@ While calls are under 0.1 s old, `Vouchers._is_needed` is false, so each request
 
 ## Fix
 
-None was built. A worker that is in doubt could vouch whatever the age of its calls, or begin no call until it does.
+While its gateway says `unleased`, a Python worker's standby vouches if any call is running, or one ended in the last 0.6 s. So a late call is vouched for before it begins, and pings only have to carry on.
+An idle worker does not vouch, or it would keep its slices from others for nothing.
+
+In one run of the script, none of 38 slow calls overlapped, in five cuts.
+
+Two cases were left, and neither was tried. A worker that has been idle for 0.6 s still relies on pings alone, if a batch reaches it late in a lease. TypeScript has no such rule, since its thread vouches after 0.5 s, which by reading is just in time.
+
+## Cost
+
+By reading: a busy worker's messages leave a gateway that is cut off up to about 2 s later, since it vouches until 0.6 s after its last call.
+Any leader's failure makes a gateway say `unleased`, so each busy Python worker's standby then opens a link to every node, for about 10 s. Neither was measured.
 
 ## Test
 
-[Its script](../../testing/repro/gateways/late-starved-call-is-vouched-too-late).
+`test_a_standby_vouches_for_a_young_call_if_the_gateway_is_unleased`, in `clients/test`, and [its script](../../testing/repro/gateways/late-starved-call-is-vouched-too-late).

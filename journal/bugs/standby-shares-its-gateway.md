@@ -1,6 +1,6 @@
 # standby-shares-its-gateway
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -25,8 +25,15 @@ By reading, no restart is needed where DNS shuffles its answers: gRPC's look-up 
 
 ## Fix
 
-None was built. The gateway could name its node in its answers to `Consume` and `Vouch`, and a standby that finds the worker's own could move on.
+A gateway knows which workers' streams of `Consume` it has. It ends a stream of `Vouch` that says `standby` for one of them, and both clients then take the next address, as they already did. So no address is compared, however it was spelled or resolved.
+
+In one run of the script, the worker's connections were to nodes 2 and 3, and nothing overlapped.
+
+## Cost
+
+By reading: a worker whose addresses all lead to one gateway is refused once a second, for as long as it runs. If a name stands for only two gateways, a refusal leaves a worker with no standby for 1 s, in which a call may begin.
 
 ## Test
 
-[Its script](../../testing/repro/gateways/standby-shares-its-gateway).
+`GrpcReconnectionIT.aWorkersOwnGatewayVouchesForItButDoesNotStandBy`, and [its script](../../testing/repro/gateways/standby-shares-its-gateway).
+`aVoucherThatStandsByHoldsNothing` had put its standby on the worker's own gateway, so it now uses another.

@@ -25,7 +25,7 @@ With one address that resolves to one, `Gateways.has_several` is false and no st
 
 ## Fix
 
-None was built. A standby on every listed gateway, up to three, would outlast one restart. One that is opened for a lone address too would cover a balancer, if the worker can tell that it reached another node.
+Nothing was tried, for lack of time. A standby on every listed gateway, up to three, would outlast one restart. One that is opened for a lone address too would cover a balancer, now that [a gateway refuses to stand by for its own worker](standby-shares-its-gateway.md). But the worker of a lone gateway would then be refused for ever.
 
 ## Test
 

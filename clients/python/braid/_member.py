@@ -102,7 +102,7 @@ class _Stream:
         first.join.concurrency -= len(self._hung)
         self.outbox.put(first)
         self.renewing: dict[int, wire.Batch] = {}
-        self._vouchers = Vouchers(member._gateways, member._join, self._is_in_doubt, self._ages)
+        self._vouchers = Vouchers(member._gateways, member._join, self._is_in_doubt, self._is_busy_unleased, self._ages)
         self._unleased = False
         self._ticked_at = time.monotonic()
         self.closed = False
@@ -184,6 +184,11 @@ class _Stream:
 
     def _is_in_doubt(self) -> bool:
         return self.closed or self._unleased or time.monotonic() - self._heard_at > DOUBT_SECONDS
+
+    def _is_busy_unleased(self) -> bool:
+        """Its next call may begin at the end of a lease and keep the lock. Pings would vouch for that too late."""
+        is_busy = bool(self._ages()) or time.monotonic() - self._member._call_ended_at < DOUBT_SECONDS
+        return is_busy and self._unleased and not self.closed
 
 
 class Call:

@@ -37,10 +37,12 @@ class Vouchers:
         gateways: Gateways,
         join: wire.ConsumeRequest.Join,
         is_in_doubt: Callable[[], bool],
+        is_busy_unleased: Callable[[], bool],
         ages: Callable[[], list[float]],
     ) -> None:
         self._gateways = gateways
         self._is_in_doubt = is_in_doubt
+        self._is_busy_unleased = is_busy_unleased
         self._ages = ages
         self._request = wire.VouchRequest(group=join.group, pings_vouch_millis=join.handler_timeout_millis)
         self._threads: dict[int, threading.Thread] = {}
@@ -112,7 +114,8 @@ class _Vouch:
     def requests(self) -> Iterator[bytes]:
         vouchers = self._vouchers
         while self._is_due.get():
-            request = wire.VouchRequest(oldest_group=vouchers.oldest_group, standby=not vouchers._is_needed())
+            vouches = vouchers._is_needed() or vouchers._is_busy_unleased()
+            request = wire.VouchRequest(oldest_group=vouchers.oldest_group, standby=not vouches)
             request.MergeFrom(vouchers._request)
             yield request.SerializeToString()
 

@@ -327,6 +327,32 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(before_the_call[0].pings_vouch_millis, 30_000)
         self.assertTrue(knows_the_seek.is_set())
 
+    def test_a_standby_vouches_for_a_young_call_if_the_gateway_is_unleased(self):
+        def consume(requests, context):
+            yield wire.ConsumeResponse(binding=wire.Binding(group=1)).SerializeToString()
+            batch = wire.Batch(id=1, begin_by_millis=1 << 62, deliveries=[wire.Delivery()])
+            yield wire.ConsumeResponse(batch=batch).SerializeToString()
+            for request in map(wire.ConsumeRequest.FromString, requests):
+                if request.HasField("leave"):
+                    return
+                yield wire.ConsumeResponse(unleased=True).SerializeToString()
+
+        def vouch(requests, context):
+            for request in map(wire.VouchRequest.FromString, requests):
+                if not request.standby:
+                    vouched.set()
+                yield b""
+
+        wire, vouched, serve = braid.braid_pb2, threading.Event(), grpc.stream_stream_rpc_method_handler
+        methods = {"Vouch": serve(vouch), "Consume": serve(consume)}
+        gateway = grpc.server(ThreadPoolExecutor(8), [grpc.method_handlers_generic_handler("braid.v1.Braid", methods)])
+        both = Cluster(",".join(f"127.0.0.1:{gateway.add_insecure_port('127.0.0.1:0')}" for _ in range(2)))
+        gateway.start()
+        self.addCleanup(gateway.stop, None)
+        with mock.patch("braid._vouchers.SLOW_CALL_SECONDS", 600):
+            read(self.topic, 1, both, lambda batch: vouched.wait(20))
+        self.assertTrue(vouched.is_set())
+
     def test_a_call_that_has_timed_out_does_not_keep_its_worker_from_joining_again(self):
         async def handle(batch):
             calls.append(batch)

@@ -20,6 +20,9 @@ const SLOW_CALL_MS = 100;
 const VOUCHERS = 2;
 const STANDBY_RETRY_MS = 1_000;
 
+/** Ticks come every 250 ms, unless a handler blocks the event loop. */
+const STARVED_MS = 400;
+
 /** After a call that blocks the event loop, its worker leaves the loop to others for this share of that time. */
 const REST_SHARE = 0.05;
 
@@ -138,6 +141,8 @@ class Membership implements Listener<Response> {
   readonly #parts: Buffer[] = [];
   #heardAt = performance.now();
   #wroteAt = performance.now();
+  #tickedAt = performance.now();
+  #starvedAt = -Infinity;
   #callEndedAt = 0;
   #vouchRequest?: VouchRequest;
   #unleased = false;
@@ -204,6 +209,9 @@ class Membership implements Listener<Response> {
   }
 
   onTick(): void {
+    const now = performance.now();
+    if (now - this.#tickedAt > STARVED_MS) this.#starvedAt = now;
+    this.#tickedAt = now;
     // A call may starve the event loop that would hear. Nor could another stream begin before it ends.
     const silence = this.#ages().length ? 0 : performance.now() - Math.max(this.#heardAt, this.#callEndedAt);
     if (silence > SILENCE_MS) this.#stream.abandon("UNAVAILABLE", "the gateway is silent");
@@ -219,9 +227,11 @@ class Membership implements Listener<Response> {
     return [...calls.values()].map((began) => performance.now() - began).filter((age) => age < timeoutMillis);
   }
 
+  /** A slow event loop may learn too late that its gateway has failed. */
   #needsVoucher(): boolean {
+    const isStarved = performance.now() - this.#starvedAt < SILENCE_MS;
     const inDoubt = this.#unleased || performance.now() - this.#heardAt > DOUBT_MS;
-    return inDoubt && this.#ages().some((age) => age > SLOW_CALL_MS);
+    return (isStarved || inDoubt) && this.#ages().some((age) => age > SLOW_CALL_MS);
   }
 
   /** The first stands by, since a handler that blocks the event loop would let none start in time. */

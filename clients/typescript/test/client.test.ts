@@ -248,6 +248,37 @@ test("a voucher stands by before any call", async () => {
   );
 });
 
+test("a call that slows the event loop is vouched for throughout", async () => {
+  let inARow = 0;
+  const other = createHttp2Server().on("stream", (stream: ServerHttp2Stream, headers) => {
+    stream.on("error", () => {});
+    if (!headers[":path"]?.endsWith("/Vouch")) {
+      stream.respond({ "content-type": "application/grpc", "grpc-status": 14 }, { endStream: true });
+      return;
+    }
+    stream.respond({ "content-type": "application/grpc" });
+    stream.on("data", (data: Buffer) => {
+      stream.write(Buffer.alloc(5));
+      if (inARow < 6 && data.at(-2) === 5 << 3) inARow = data.at(-1) ? 0 : inARow + 1; // Its last field is `standby`.
+    });
+  });
+  await once(other.listen(0, "127.0.0.1").unref(), "listening");
+  const both = new Cluster(`127.0.0.1:${(other.address() as AddressInfo).port}, ${GATEWAY}`, CLUSTER.options);
+  const topic = newTopic("slow-loop");
+  const producer = new Producer(CLUSTER, topic);
+  await producer.send(PAYMENT);
+  await producer.close();
+  const worker = new Worker(both, topic, "reader", async () => {
+    for (let turns = 0; turns < 40 && inARow < 6; turns++) {
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 420);
+      await new Promise(setImmediate);
+    }
+    worker.stop();
+  });
+  await worker.run({ signal: AbortSignal.timeout(60_000) });
+  assert.ok(inARow >= 6, "it stood by");
+});
+
 test("a call that outlives its stream keeps its messages", async () => {
   const topic = newTopic("outlived");
   const { cluster, sockets } = await newLink(1e9);

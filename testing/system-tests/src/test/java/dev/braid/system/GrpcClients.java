@@ -13,6 +13,7 @@ import dev.braid.gateway.grpc.v1.ProduceRequest;
 import dev.braid.gateway.grpc.v1.ProduceResponse;
 import dev.braid.gateway.grpc.v1.Receipt;
 import dev.braid.gateway.grpc.v1.VouchRequest;
+import dev.braid.gateway.grpc.v1.VouchResponse;
 import dev.braid.net.Tls;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -139,9 +140,13 @@ final class GrpcClients implements AfterEachCallback {
     }
 
     /** It goes on until it is cancelled. */
+    GrpcCall<VouchRequest, VouchResponse> vouchOnce(VouchRequest request) {
+      return new GrpcCall<>(channel, BraidGrpc.getVouchMethod(), token).send(request);
+    }
+
     Future<?> vouch(VouchRequest request) {
-      var call = new GrpcCall<>(channel, BraidGrpc.getVouchMethod(), token);
-      call.send(request).next();
+      var call = vouchOnce(request);
+      call.next();
       return heartbeats.scheduleAtFixedRate(
           () -> call.send(request), 0, 250, TimeUnit.MILLISECONDS);
     }

@@ -82,18 +82,31 @@ class GrpcReconnectionIT {
 
   @Test
   void aVoucherThatStandsByHoldsNothing() {
-    Client client = start(1);
+    Client client = start(3);
     Consuming first = client.join("books");
     ConsumeResponse welcome = first.call().next();
     String id = client.produce("a").store(1, 10).getId();
     first.nextBatch();
     var standby = VouchRequest.newBuilder().setGroup("books").setStandby(true);
     standby.setBinding(welcome.getBinding()).setSecret(welcome.getSecret());
-    var _ = clients.connect(null).vouch(standby.setPingsVouchMillis(600_000).build());
+    var _ = clients.connect(2, null).vouch(standby.setPingsVouchMillis(600_000).build());
 
     first.heartbeats().cancel(false);
     first.call().close();
     assertThat(client.join("books").nextBatch().getDeliveries(0).getId()).isEqualTo(id);
+  }
+
+  @Test
+  void aWorkersOwnGatewayVouchesForItButDoesNotStandBy() {
+    Client client = start(1);
+    ConsumeResponse welcome = client.join("books").call().next();
+    var request = VouchRequest.newBuilder().setGroup("books");
+    request.setBinding(welcome.getBinding()).setSecret(welcome.getSecret());
+    client.vouchOnce(request.build()).next();
+
+    var standby = client.vouchOnce(request.setStandby(true).build());
+    assertThat(standby.end()).isEqualTo(UNAVAILABLE);
+    assertThat(standby.status().getDescription()).contains("own gateway");
   }
 
   @Test

@@ -50,8 +50,6 @@ class OpenBugsIT {
       cases = {
         "check-misses-its-times",
         "client-reaches-the-original",
-        "half-second-blocks-vouch-too-late",
-        "late-starved-call-is-vouched-too-late",
         "parked-sub-keys-slow-a-split",
         "replay-crawls-after-a-merge"
       })

@@ -33,6 +33,7 @@ final class VouchStream extends ServerStream<VouchRequest, VouchResponse> {
   private Voucher voucher;
 
   private long heardAt = loop.nanos();
+  private long worker;
   private long vouchedAt;
   private long pingsVouchNanos;
   private int oldestGroup;
@@ -51,6 +52,9 @@ final class VouchStream extends ServerStream<VouchRequest, VouchResponse> {
     }
     if (!request.getStandby()) {
       vouch();
+    } else if (origin.ownWorkers().contains(worker)) {
+      end(Status.UNAVAILABLE.withDescription("a worker's own gateway cannot stand by for it"));
+      return;
     }
     if (isWritable()) {
       send(VouchResponse.getDefaultInstance());
@@ -62,6 +66,7 @@ final class VouchStream extends ServerStream<VouchRequest, VouchResponse> {
     require(request.getBinding().getGroup() != 0, "a request needs a worker's binding");
     bindTo(request.getBinding());
     Caller.Identity identity = origin.caller().identityOf(name(request.getSecret(), "secret", 1));
+    worker = identity.id();
     String group = name(request.getGroup(), "group", 1);
     var joined = Joins.joinedBy(request.getBinding());
     newVoucher =
