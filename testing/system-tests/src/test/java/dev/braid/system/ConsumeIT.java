@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.braid.client.Producer;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.view.GroupLag;
 import dev.braid.view.Snapshot;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -62,7 +64,7 @@ class ConsumeIT {
     cluster.admin.ensureGroup("pay", "fraud", GroupSettings.DEFAULT);
     try (Producer producer = cluster.braid.producer("pay")) {
       for (int i = 0; i < MESSAGES; i++) {
-        var _ = producer.send(Message.of("shop", "order-" + i % ORDERS, ("" + i).getBytes(UTF_8)));
+        var _ = producer.send(message(i));
       }
     }
   }
@@ -70,8 +72,8 @@ class ConsumeIT {
   @Test
   void aProgramThatFailsMissesNothing() throws IOException {
     assertThat(consume(1, "--exec 'bash program dies'").err()).contains("ended with status 137");
-    assertThat(lag().group().lagMessages()).isGreaterThanOrEqualTo(MESSAGES - 100);
-    awaitLag(MESSAGES - 100);
+    assertThat(owed()).isGreaterThanOrEqualTo(MESSAGES - 100);
+    Wait.until(() -> assertThat(owed()).isEqualTo(MESSAGES - 100));
     assertThat(consume(1, "--exec 'bash program chats'").err()).contains("wrote 'scoring'");
     assertThat(consume(1, "--exec 'bash program ignores' --handler-timeout 1s").err())
         .contains("did not answer", "flush");
@@ -287,6 +289,23 @@ class ConsumeIT {
         .values()
         .forEach(it -> assertThat(it).isSorted());
     return values;
+  }
+
+  private static Message message(int offset) {
+    return Message.of("shop", "order-" + offset % ORDERS, ("" + offset).getBytes(UTF_8));
+  }
+
+  /** Exactly. The lag is an estimate once a failing message has a slice of its own. */
+  private long owed() {
+    return cluster.admin.inspect(cluster.admin.cluster()).stream()
+        .flatMap(node -> node.lanes().stream())
+        .flatMap(lane -> lane.cursors().stream())
+        .flatMap(cursor -> cursor.slices().stream())
+        .flatMapToLong(
+            slice ->
+                LongStream.range(slice.offset(), MESSAGES)
+                    .filter(it -> slice.range().contains(SubKey.of(message((int) it)).position())))
+        .count();
   }
 
   private void awaitLag(long messages) {
