@@ -1382,3 +1382,10 @@ Two testers (models) that wrote none of these read them. Only the replacements o
 | The TypeScript test of timers (92b63b78) | One call between timers, not up to eight | Stricter |
 | `InboxTest` (08532ec7) | A case went with its method, for one in `GrpcReconnectionIT` | As strict |
 | `switch-passes-an-overtaken-mirror` | Accepts a copier that refuses to start | As strict. It has since been made to want the right refusal |
+
+No second reader has seen these:
+
+- `ConsumeIT.aProgramThatFailsMissesNothing` counts what is owed from the slices' offsets, with the same bounds. It took the lag for exact, and failed with 1,899. That run's folder still delivered all 1,900.
+- `record/copies.py` also checks H11 where retention is 24 h, since a copy now always says that earlier messages may have expired. It was not run.
+- `GrpcReconnectionIT.aVoucherThatStandsByHoldsNothing` stands by on another gateway than its worker's, which now refuses.
+- `LostSeedIT` gained assertions, and the mark of reopened-lane-expires-unreported moved to `LostLineageTest`.
