@@ -51,6 +51,17 @@ CPU is seconds per million messages, for brokers and clients. *Stolen* is the sh
 Sends failed in 5e4459dc's first `bulk` (42,343 of 15 million), and at 1,000,000 a second (1,959,265 of 30 million).
 D's host was crowded. Counting only the timed seconds, it stole 12%, 2.4%, 22%, 14% and 11% in the first five runs. Kafka's runs were safe too.
 
+### 7f4288fd beside a5a6928b
+
+They ran in turn on one fresh VM, on seeds 501, 502 and 503. Every run was safe. The host withheld CPU, most of all in the first pair, and the runs of one commit differ more than the commits do.
+
+| workload | commit | others | recovered, s | longest write | brokers' CPU |
+| --- | --- | --- | --- | --- | --- |
+| `flash-sale` | 7f4288fd | 469; 49.9; 28 | 20; 17; 0 | 4,191; 81; 58 | 34; 35; 36 |
+| | a5a6928b | 490; 222; 34 | 20; 16; 0 | 3,501; 1,519; 56 | 36; 34; 34 |
+| `failover-at-peak` | 7f4288fd | 51; 72; 90 | 34; 36; 36 | 1,040; 4,811; 2,815 | 43; 41; 42 |
+| | a5a6928b | 330; 74; 65 | 36; 29; 29 | 4,231; 957; 869 | 41; 41; 41 |
+
 ## Targets
 
 | figure | target | measured | |
