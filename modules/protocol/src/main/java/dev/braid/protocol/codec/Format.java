@@ -20,7 +20,7 @@ public final class Format {
   public static final int FIRST_ROLLING = 4;
 
   /** The newest that this release has. It is used once the {@link ClusterFormat} has reached it. */
-  public static final int CURRENT = 5;
+  public static final int CURRENT = 6;
 
   /** A hello names a format by its version of the protocol: format 4 is version 6. */
   public static final int VERSION_OFFSET = 2;
