@@ -9,9 +9,9 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** A program that was written for a5a6928b compiles and links, or the changelog says what to do. */
+/** A program that was written for fb4bf858 compiles and links, or the changelog says what to do. */
 class ReleasedApiTest {
-  private static final Path RELEASED = Path.of("src", "test", "resources", "api-a5a6928b.txt");
+  private static final Path RELEASED = Path.of("src", "test", "resources", "api-fb4bf858.txt");
   private static final String BROKEN = "BROKEN ";
 
   private final Set<String> facts = PublicApi.facts();
@@ -30,7 +30,7 @@ class ReleasedApiTest {
   @Test
   void eachBreakIsRealAndHasItsUpgradeStep() throws IOException {
     String changes = Files.readString(Project.file("CHANGELOG.md"));
-    String steps = changes.substring(changes.indexOf("Upgrading from a5a6928b")).split("\n#", 2)[0];
+    String steps = changes.substring(changes.indexOf("Upgrading from fb4bf858")).split("\n#", 2)[0];
     for (String line : Files.readAllLines(RELEASED)) {
       if (line.startsWith(BROKEN)) {
         assertThat(facts).doesNotContain(line.substring(BROKEN.length()));
