@@ -70,7 +70,7 @@ enum PastBug {
   MAP_OF_A_DELETED_TOPIC(
       "SAVED|RETAINED",
       any(),
-      it -> it.replace("broker.node.LinearizableReads", "await", Mutant.RUN_FIRST_ARGUMENT)),
+      it -> it.replace("broker.cluster.LinearizableReads", "await", Mutant.RUN_FIRST_ARGUMENT)),
   DELETED_PARENT_TAKEN_FOR_FINISHED(
       "NO_GAPS", any(), it -> it.replace("broker.group.ParentGate", "isGroupDeleted", NO)),
   COMMAND_RUN_TWICE(

@@ -1,5 +1,6 @@
 package dev.braid.broker.cluster;
 
+import dev.braid.log.replica.Replica;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeRanking;
@@ -93,5 +94,21 @@ public final class Routing {
             : new Routes(List.of(), List.of(), toSampleOf(worker, NodeRanking.MIN_SAMPLE));
     return new Result.TopicMap(
         metadata.clusterId(), topic.id(), groups, topic.startingLanes(), routes);
+  }
+
+  /** Who leads, according to that replica; or to the metadata, if that knows a later term. */
+  public Routes toLeader(int log, Optional<Replica> replica) {
+    Optional<Routes.ToLog> listed = toLog(log);
+    Optional<Routes.ToLog> own =
+        replica
+            .filter(it -> it.isOpen() && it.term() >= listed.map(Routes.ToLog::term).orElse(0))
+            .map(
+                it ->
+                    new Routes.ToLog(
+                        log,
+                        it.term(),
+                        it.leader(),
+                        it.voters().stream().map(ReplicaId::node).toList()));
+    return to(List.of(), own.or(() -> listed).stream().toList());
   }
 }

@@ -1,8 +1,8 @@
 package dev.braid.broker.export;
 
 import dev.braid.broker.cluster.ClusterMetadata;
-import dev.braid.broker.node.ReplicaFolders;
 import dev.braid.broker.node.SavedMetadata;
+import dev.braid.broker.recovery.ReplicaFolders;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.TopicInfo;

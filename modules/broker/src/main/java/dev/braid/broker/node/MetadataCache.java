@@ -6,11 +6,19 @@ import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.Fork;
 import dev.braid.broker.cluster.History;
+import dev.braid.broker.cluster.LinearizableReads;
 import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Broadcast;
 import dev.braid.broker.controller.Controller;
+import dev.braid.broker.recovery.CatalogGate;
+import dev.braid.broker.recovery.FinalCopy;
+import dev.braid.broker.recovery.FormerVoterWatch;
+import dev.braid.broker.recovery.Offers;
+import dev.braid.broker.recovery.OldCopyCheck;
+import dev.braid.broker.recovery.Reopening;
+import dev.braid.broker.recovery.RetirementCheck;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Ids;
@@ -94,7 +102,7 @@ public final class MetadataCache {
     folder.read(
         saved -> {
           replicas = hosted;
-          finalCopy.replicas = hosted;
+          finalCopy.onStarted(hosted);
           saved.ifPresent(this::load);
           savedVersion = metadata.version();
           folder.discardDraft();

@@ -4,6 +4,7 @@ import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.FormerVoters;
 import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.recovery.FormerVoterWatch;
 import dev.braid.log.store.SmallFile;
 import dev.braid.log.store.SmallFileScrubber;
 import dev.braid.protocol.port.Files;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
  * The files that are a node's own, and no replica's: its metadata, its cluster's ID, and the {@link
  * FormerVoters}.
  */
-final class NodeFolder {
+final class NodeFolder implements FormerVoterWatch.Store {
   private static final String FORMER_VOTERS_FILE = "former-voters";
 
   private record OnDisk(
@@ -117,7 +118,8 @@ final class NodeFolder {
         .orElse(FormerVoters.NONE);
   }
 
-  FormerVoters formerVoters() {
+  @Override
+  public FormerVoters formerVoters() {
     return formerVoters;
   }
 
@@ -130,7 +132,8 @@ final class NodeFolder {
     return savedFormat == node.format().get();
   }
 
-  void save(FormerVoters latest) {
+  @Override
+  public void save(FormerVoters latest) {
     formerVoters = latest;
     SmallFile.discardDraft(folder, FORMER_VOTERS_FILE);
     SmallFile.replace(folder, FORMER_VOTERS_FILE, SmallFile.encode(FormerVoters.CODEC, latest));

@@ -48,7 +48,7 @@ class ControllerWaitsTest {
         "an old log lacks a replica"
       })
   void aPlantedWaitIsCaught(String story) throws ReflectiveOperationException {
-    ClassDesc check = ClassDesc.of("dev.braid.broker.node.MembersCheck");
+    ClassDesc check = ClassDesc.of("dev.braid.broker.recovery.MembersCheck");
     ClassDesc context = ClassDesc.of(ReplicaContext.class.getName());
     ClassDesc stories = ClassDesc.of(Stories.class.getName());
     Consumer<CodeBuilder> waitIfPlanted =
@@ -62,7 +62,7 @@ class ControllerWaitsTest {
                       then.aload(0).iconst_1().putfield(check, "unanswered", CD_boolean);
                       then.iconst_0().ireturn();
                     });
-    Mutant waiting = new Mutant().prepend("broker.node.MembersCheck", "review", waitIfPlanted);
+    Mutant waiting = new Mutant().prepend("broker.recovery.MembersCheck", "review", waitIfPlanted);
 
     waiting.<Consumer<String>>create(Stories.class).accept(story);
   }

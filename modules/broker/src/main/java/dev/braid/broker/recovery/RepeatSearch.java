@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;

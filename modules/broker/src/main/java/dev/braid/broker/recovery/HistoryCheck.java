@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -21,13 +21,13 @@ import java.util.Optional;
  * only the logs can show that. A replica asks before it is deleted, and before it follows a leader
  * that has committed without it.
  */
-final class HistoryCheck {
+public final class HistoryCheck {
   private final NodeContext node;
   private final ReplicaContext context;
   private final Replica replica;
 
   /** Empty for the controller's log. */
-  private final Optional<LaneLog> log;
+  private final Optional<CheckedLog> log;
 
   private final Runnable onCompared;
 
@@ -44,11 +44,11 @@ final class HistoryCheck {
 
   private record Held(ReplicaId from, long epoch, LogMessage.Append append) {}
 
-  HistoryCheck(
+  public HistoryCheck(
       NodeContext node,
       ReplicaContext context,
       Replica replica,
-      Optional<LaneLog> log,
+      Optional<CheckedLog> log,
       Runnable onCompared) {
     this.onCompared = onCompared;
     this.node = node;
@@ -58,16 +58,16 @@ final class HistoryCheck {
   }
 
   /** If so, the replica's folder must be set aside. */
-  boolean hasFailed() {
+  public boolean hasFailed() {
     return lost;
   }
 
   /** Whether a voter has said, since this replica was replaced, that it has all its messages. */
-  boolean isKept() {
+  public boolean isKept() {
     return kept.isPresent() && kept.equals(replica.settledAt());
   }
 
-  boolean allowsDeleting() {
+  public boolean allowsDeleting() {
     if (hasNothingToAsk() || isKept()) {
       return true;
     }
@@ -86,8 +86,8 @@ final class HistoryCheck {
   }
 
   /** Passes on to the replica whatever it may hear. */
-  void receive(ReplicaId from, long epoch, LogMessage message) {
-    if (log.isPresent() && !log.get().members.admits(from, message)) {
+  public void receive(ReplicaId from, long epoch, LogMessage message) {
+    if (log.isPresent() && !log.get().members().admits(from, message)) {
       return;
     }
     switch (message) {
@@ -168,7 +168,7 @@ final class HistoryCheck {
     comparison.askNext();
   }
 
-  void onRead(PeerMessage.CopierAnswer answer) {
+  public void onRead(PeerMessage.CopierAnswer answer) {
     if (comparison != null) {
       comparison.onAnswer(answer);
     }
@@ -189,16 +189,16 @@ final class HistoryCheck {
   }
 
   /** Any replica may be behind, so only a leader that has just committed can say what is lost. */
-  private void answer(LaneLog own, ReplicaId asker, LogMessage.AskHistory question) {
-    if (own.leader() == null || hasAll(own.lanes(), question)) {
+  private void answer(CheckedLog own, ReplicaId asker, LogMessage.AskHistory question) {
+    if (!own.leads() || hasAll(own.lanes(), question)) {
       reply(own, asker, question, Verdict.UNKNOWN);
     } else {
-      own.leader().afterACommit(() -> reply(own, asker, question, Verdict.LOST));
+      own.afterACommit(() -> reply(own, asker, question, Verdict.LOST));
     }
   }
 
   private void reply(
-      LaneLog own, ReplicaId asker, LogMessage.AskHistory question, Verdict otherwise) {
+      CheckedLog own, ReplicaId asker, LogMessage.AskHistory question, Verdict otherwise) {
     Verdict verdict = hasAll(own.lanes(), question) ? Verdict.KEPT : otherwise;
     context.send(asker, new LogMessage.OfHistory(question.applied(), verdict));
   }

@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.broker.RolledBackException;
 import dev.braid.broker.WrongFolderException;
@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Offers this node's metadata to a controller of another history, or stops the node. */
-final class Offers {
+public final class Offers {
   private static final Logger LOG = LoggerFactory.getLogger(Offers.class);
 
   private final NodeContext node;
@@ -23,7 +23,7 @@ final class Offers {
   private final FinalCopy finalCopy;
   private String refusal = "";
 
-  Offers(NodeContext node, BooleanSupplier hasController, FinalCopy finalCopy) {
+  public Offers(NodeContext node, BooleanSupplier hasController, FinalCopy finalCopy) {
     this.finalCopy = finalCopy;
     this.node = node;
     this.metadata = node.metadata();
@@ -32,7 +32,7 @@ final class Offers {
   }
 
   /** A history whose own controller answers must not give way to a mere copy of the cluster. */
-  void offerTo(int leader, Fork fork) {
+  public void offerTo(int leader, Fork fork) {
     if ((!hasController.getAsBoolean() || fork.isAccident()) && !fork.isControllerRetired()) {
       var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, Ids.NO_NODE);
       var offer = new PeerMessage.Offer(node.id(), fence.incarnation(), whole);
@@ -46,7 +46,7 @@ final class Offers {
     }
   }
 
-  void onOfferRefused(PeerMessage.OfferRefused answer) {
+  public void onOfferRefused(PeerMessage.OfferRefused answer) {
     if (answer.incarnation() != fence.incarnation() || hasController.getAsBoolean()) {
       return;
     } else if (answer.forGood()) {
@@ -59,7 +59,7 @@ final class Offers {
   }
 
   /** A stranger stops, unless it is in a history that may have an intact log. */
-  void onOtherHistory(int from, PeerMessage.OtherHistory notice) {
+  public void onOtherHistory(int from, PeerMessage.OtherHistory notice) {
     if (notice.node() != node.id() || notice.incarnation() != fence.incarnation()) {
       return;
     }
@@ -76,7 +76,7 @@ final class Offers {
     }
   }
 
-  void stopAsOusted(Fork fork) {
+  public void stopAsOusted(Fork fork) {
     stop(
         fork,
         new WrongFolderException(
@@ -85,7 +85,7 @@ final class Offers {
   }
 
   /** What a restore of stopped nodes has dropped was meant to go. */
-  void stop(Fork fork, RuntimeException why) {
+  public void stop(Fork fork, RuntimeException why) {
     if (fork.isRestore()) {
       throw why;
     }

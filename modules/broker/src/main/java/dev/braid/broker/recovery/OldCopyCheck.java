@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.NodeContext;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * them is an old copy, and only this node's own disk may have what was acknowledged since. So this
  * one takes no part in any log until a voter has shown such an entry.
  */
-final class OldCopyCheck {
+public final class OldCopyCheck {
   private static final Logger LOG = LoggerFactory.getLogger(OldCopyCheck.class);
 
   private final NodeContext node;
@@ -27,12 +27,12 @@ final class OldCopyCheck {
   private final Set<Integer> behind = new TreeSet<>();
   private boolean passed;
 
-  OldCopyCheck(NodeContext node) {
+  public OldCopyCheck(NodeContext node) {
     this.node = node;
     this.fence = node.peers().fence();
   }
 
-  boolean admits(int from, PeerMessage.OfLog message) {
+  public boolean admits(int from, PeerMessage.OfLog message) {
     if (isWaiting()
         && message.log() == Ids.CONTROLLER_LOG
         && message.message() instanceof LogMessage.Testimony testimony) {
@@ -45,7 +45,7 @@ final class OldCopyCheck {
     return !isWaiting();
   }
 
-  Stream<NodeReport.Notice> notices() {
+  public Stream<NodeReport.Notice> notices() {
     return hasFailed() ? Stream.of(new NodeReport.Notice(true, problem())) : Stream.empty();
   }
 

@@ -1,5 +1,6 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
+import dev.braid.broker.cluster.LinearizableReads;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.log.Epochs;
 import dev.braid.log.LogMessage;
@@ -19,7 +20,7 @@ import java.util.TreeSet;
  * <p>Single restarts must not add up to that. So each new process is cleared as soon as it can be:
  * by the controller, by a leader that all follow, or by a peer that has heard either.
  */
-final class MembersCheck {
+public final class MembersCheck {
   private static final long ASK_PEERS_NANOS = 200 * Clock.MILLISECOND;
 
   private final NodeContext node;
@@ -42,7 +43,7 @@ final class MembersCheck {
   private boolean unanswered;
   private long askPeersAt = Long.MIN_VALUE;
 
-  MembersCheck(NodeContext node, ReplicaContext context, Replica replica) {
+  public MembersCheck(NodeContext node, ReplicaContext context, Replica replica) {
     this.node = node;
     this.context = context;
     this.replica = replica;
@@ -50,19 +51,19 @@ final class MembersCheck {
   }
 
   /** If so, another replica had better lead. */
-  boolean isOverdue() {
+  public boolean isOverdue() {
     return !passed && unanswered;
   }
 
   /** If so, the log may have lost a group or a longer retention, and this node not know of it. */
-  boolean mayHaveAnOldCatalog() {
+  public boolean mayHaveAnOldCatalog() {
     List<ReplicaId> voters = replica.voters();
     long restarted =
         voters.stream().filter(it -> Epochs.find(it, atLastNews) != epochs.of(it)).count();
     return 2 * restarted > voters.size() && !node.settings().log().trustDisk();
   }
 
-  void vouch() {
+  public void vouch() {
     vouched = true;
   }
 
@@ -87,7 +88,7 @@ final class MembersCheck {
   }
 
   /** Says whether the replica may serve. Call it at each tick. */
-  boolean review(LinearizableReads reads, boolean controllerAnswers) {
+  public boolean review(LinearizableReads reads, boolean controllerAnswers) {
     List<ReplicaId> voters = replica.voters();
     atLastNews = controllerAnswers ? epochs.all() : atLastNews;
     if (!restarting.isEmpty() && isTrusted()) {
@@ -122,7 +123,7 @@ final class MembersCheck {
     }
   }
 
-  void hear(ReplicaId from, LogMessage.Cleared its) {
+  public void hear(ReplicaId from, LogMessage.Cleared its) {
     clear(its.epochs());
     if (its.wantsAnswer()) {
       context.send(from, new LogMessage.Cleared(cleared, false));
@@ -143,7 +144,7 @@ final class MembersCheck {
     return node.settings().log().trustDisk() || countOnTheController(node, voters) > 0;
   }
 
-  static long countOnTheController(NodeContext node, List<ReplicaId> replicas) {
+  public static long countOnTheController(NodeContext node, List<ReplicaId> replicas) {
     List<Integer> controlling =
         node.metadata().log(Ids.CONTROLLER_LOG).stream()
             .flatMap(it -> it.voters().stream())

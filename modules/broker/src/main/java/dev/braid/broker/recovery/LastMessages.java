@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
@@ -31,7 +31,7 @@ final class LastMessages {
   private static final long PATIENCE_NANOS = Clock.SECOND;
 
   private final NodeContext node;
-  private final LaneLog log;
+  private final CheckedLog log;
   private final int leader;
   private final Optional<Point> applied;
   private final Consumer<Verdict> done;
@@ -39,7 +39,7 @@ final class LastMessages {
   private long call;
 
   LastMessages(
-      NodeContext node, LaneLog log, int leader, List<Long> lanes, Consumer<Verdict> done) {
+      NodeContext node, CheckedLog log, int leader, List<Long> lanes, Consumer<Verdict> done) {
     this.node = node;
     this.log = log;
     this.leader = leader;

@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.ClusterMetadata;
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * acknowledged messages, so it first stops serving, and copies those into the cluster. It dials
  * with no introduction, so that nothing else of its history is believed.
  */
-final class FinalCopy implements CopyTarget, Connection.Listener {
+public final class FinalCopy implements CopyTarget, Connection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(FinalCopy.class);
 
   /** By then the replicas have closed their files. */
@@ -39,7 +39,7 @@ final class FinalCopy implements CopyTarget, Connection.Listener {
   private final NodeContext node;
   private final Map<Address, Connection> connections = new LinkedHashMap<>();
   private final ArrayDeque<ReplicaFolders.Name> folders = new ArrayDeque<>();
-  Replicas replicas;
+  private HostedReplicas replicas;
   private ClusterMetadata directory;
   private ForgottenTopics forgotten;
   private RuntimeException refusal;
@@ -51,11 +51,15 @@ final class FinalCopy implements CopyTarget, Connection.Listener {
   private boolean leftSome;
   private long heardAt;
 
-  FinalCopy(NodeContext node) {
+  public FinalCopy(NodeContext node) {
     this.node = node;
   }
 
-  boolean hasBegun() {
+  public void onStarted(HostedReplicas hosted) {
+    replicas = hosted;
+  }
+
+  public boolean hasBegun() {
     return directory != null;
   }
 

@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
@@ -44,7 +44,7 @@ public final class ReplicaFolders {
    * @param displacedAt the version at which its earlier folder had to be set aside; or 0. It is one
    *     more for each that a {@link HistoryCheck} has failed since
    */
-  record Name(int log, long generation, long displacedAt) {
+  public record Name(int log, long generation, long displacedAt) {
     static Optional<Name> parse(String text) {
       return Optional.of(NAME.matcher(text))
           .filter(Matcher::matches)
@@ -56,7 +56,7 @@ public final class ReplicaFolders {
                       it.group(3) == null ? 0 : Long.parseLong(it.group(3))));
     }
 
-    String text() {
+    public String text() {
       return "log-" + log + "-" + generation + (displacedAt == 0 ? "" : "-" + displacedAt);
     }
   }
@@ -102,12 +102,12 @@ public final class ReplicaFolders {
   /** Their replicas may still be members. After a restart one is opened, and found out, again. */
   private final Set<Name> ofLostHistories = new HashSet<>();
 
-  ReplicaFolders(NodeContext node) {
+  public ReplicaFolders(NodeContext node) {
     this.node = node;
   }
 
   /** Those to open, earlier generations first. */
-  List<Name> inUse() {
+  public List<Name> inUse() {
     List<String> all = node.disk().folders();
     setAside.retainAll(all);
     return all.stream()
@@ -121,7 +121,7 @@ public final class ReplicaFolders {
    * Asks the folders themselves, when no saved metadata lists them. Nothing then shows that the
    * earlier of a log's two folders may be deleted, so that is kept too.
    */
-  void findSetAside(Runnable then) {
+  public void findSetAside(Runnable then) {
     findSetAside(new ArrayDeque<>(inUse()), then);
   }
 
@@ -156,7 +156,7 @@ public final class ReplicaFolders {
         });
   }
 
-  void setAside(Name folder) {
+  public void setAside(Name folder) {
     LOG.error("{}", describe(folder.text()));
     node.marks().hit("node.replica_set_aside");
     setAside.add(folder.text());
@@ -165,11 +165,11 @@ public final class ReplicaFolders {
     copyAt = node.nanos() + SETTLE_NANOS;
   }
 
-  void neverReopen(Name folder) {
+  public void neverReopen(Name folder) {
     ofLostHistories.add(folder);
   }
 
-  Name nameFor(int log, long generation, long displacedAt) {
+  public Name nameFor(int log, long generation, long displacedAt) {
     return new Name(
         log,
         generation,
@@ -184,7 +184,7 @@ public final class ReplicaFolders {
   }
 
   /** Once a second. A copier skips the topics that the metadata lacks, so that must be current. */
-  void tick(boolean controllerAnswers) {
+  public void tick(boolean controllerAnswers) {
     if (!setAside.isEmpty() && node.nanos() >= copyAt) {
       forgetRemoved();
       for (String folder : setAside) {
@@ -201,7 +201,7 @@ public final class ReplicaFolders {
     }
   }
 
-  void onAnswer(PeerMessage.CopierAnswer answer) {
+  public void onAnswer(PeerMessage.CopierAnswer answer) {
     copiers.values().forEach(it -> it.onAnswer(answer));
   }
 
@@ -217,11 +217,11 @@ public final class ReplicaFolders {
   }
 
   /** They are saved with the metadata. */
-  List<String> allSetAside() {
+  public List<String> allSetAside() {
     return List.copyOf(setAside);
   }
 
-  void load(List<String> saved) {
+  public void load(List<String> saved) {
     setAside.addAll(saved);
     if (!saved.isEmpty()) {
       // An earlier release marked none.
@@ -229,25 +229,25 @@ public final class ReplicaFolders {
     }
   }
 
-  void onSaved(List<String> saved) {
+  public void onSaved(List<String> saved) {
     unsaved.removeIf(it -> saved.contains(it.text()));
   }
 
-  boolean hasUnsaved() {
+  public boolean hasUnsaved() {
     return !unsaved.isEmpty();
   }
 
   /** Of a log's two folders, a restart deletes the earlier unless it is known to be set aside. */
-  boolean mayCreate(int log) {
+  public boolean mayCreate(int log) {
     return unsaved.stream().noneMatch(it -> it.log == log);
   }
 
   /** The metadata may list a replica again, once it has taken changes back from another node. */
-  void onOpened(Name folder) {
+  public void onOpened(Name folder) {
     forget(folder.text());
   }
 
-  Stream<NodeReport.Notice> notices() {
+  public Stream<NodeReport.Notice> notices() {
     return setAside.stream().map(it -> new NodeReport.Notice(hasMessages(it), describe(it)));
   }
 

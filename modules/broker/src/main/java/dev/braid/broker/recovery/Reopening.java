@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.broker.controller.Controller;
 import dev.braid.log.replica.Replica;
@@ -9,7 +9,7 @@ import dev.braid.protocol.port.Clock;
  * Notices that this node's replica of the controller has rejoined alone, as after a vouch. The
  * others may be waiting for its testimony, which it gives only once it has taken their news.
  */
-final class Reopening {
+public final class Reopening {
   /** A majority that had reopened would have begun an election in a fraction of this time. */
   private static final long PATIENCE_NANOS = 2 * Clock.SECOND;
 
@@ -19,7 +19,7 @@ final class Reopening {
   private int term;
   private long since;
 
-  void look(Controller own, long now) {
+  public void look(Controller own, long now) {
     if (!own.hasRejoined() || own.replica().leader() != Ids.NO_NODE) {
       leaderless = null;
     } else if (!isUnchanged()) {
@@ -29,7 +29,7 @@ final class Reopening {
     }
   }
 
-  boolean lacksAMajority(long now) {
+  public boolean lacksAMajority(long now) {
     return isUnchanged() && now - since > PATIENCE_NANOS;
   }
 

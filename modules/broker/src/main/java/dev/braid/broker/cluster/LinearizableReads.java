@@ -1,7 +1,5 @@
-package dev.braid.broker.node;
+package dev.braid.broker.cluster;
 
-import dev.braid.broker.cluster.NodeContext;
-import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
@@ -17,7 +15,7 @@ import java.util.Map;
  * Reads (Charapko et al., 2019), so it needs no leader and no commit. The reads that arrive
  * together share one question.
  */
-final class LinearizableReads {
+public final class LinearizableReads {
   private static final long RETRY_NANOS = 50 * Clock.MILLISECOND;
   private static final long TIMEOUT_NANOS = Clock.SECOND;
   private static final int MAX_WAITING = 32_768;
@@ -36,13 +34,13 @@ final class LinearizableReads {
 
   private boolean retrying;
 
-  LinearizableReads(NodeContext node) {
+  public LinearizableReads(NodeContext node) {
     this.node = node;
     this.asked = node.host().random().nextLong(Long.MAX_VALUE / 2);
   }
 
   /** Runs {@code giveUp} instead of {@code proceed} if no majority replies in time. */
-  void await(Runnable proceed, Runnable giveUp) {
+  public void await(Runnable proceed, Runnable giveUp) {
     if (waiting.size() >= MAX_WAITING || node.metadata().version() == 0) {
       giveUp.run();
       return;
@@ -74,7 +72,7 @@ final class LinearizableReads {
     }
   }
 
-  void onReply(int from, PeerMessage.QuorumReply reply) {
+  public void onReply(int from, PeerMessage.QuorumReply reply) {
     if (reply.id() > asked || reply.version() > node.metadata().version()) {
       return;
     }

@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.protocol.model.Ids;

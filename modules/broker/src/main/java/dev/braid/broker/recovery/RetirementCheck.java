@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.ClusterMetadata;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * controller has left every node on which this one knows it. The node takes no part in any log
  * until its metadata has caught up. If it has already begun another history, it stops.
  */
-final class RetirementCheck {
+public final class RetirementCheck {
   private static final Logger LOG = LoggerFactory.getLogger(RetirementCheck.class);
 
   /** Time for two of the controller's dials. */
@@ -33,13 +33,13 @@ final class RetirementCheck {
   /** The later metadata beside this node's; or null. */
   private Fork fork;
 
-  RetirementCheck(NodeContext node, FinalCopy finalCopy) {
+  public RetirementCheck(NodeContext node, FinalCopy finalCopy) {
     this.finalCopy = finalCopy;
     this.node = node;
   }
 
   /** Lets a client make this check too, for old disks that the controller cannot reach. */
-  static Reply.Voters votersIn(ClusterMetadata metadata) {
+  public static Reply.Voters votersIn(ClusterMetadata metadata) {
     LongSummaryStatistics all =
         metadata.log(Ids.CONTROLLER_LOG).stream()
             .flatMap(it -> it.voters().stream())
@@ -49,13 +49,13 @@ final class RetirementCheck {
     return new Reply.Voters(metadata.clusterId(), Math.min(all.getMin(), newest), newest);
   }
 
-  void onRestarted() {
+  public void onRestarted() {
     waitUntil = node.nanos() + WAIT_NANOS;
     awaitsAPeer = node.metadata().founding().replicas() > 1;
   }
 
   /** Of a message from another replica. The first shows that this process can be reached by now. */
-  boolean admits() {
+  public boolean admits() {
     if (awaitsAPeer) {
       awaitsAPeer = false;
       waitUntil = node.nanos() + WAIT_NANOS;
@@ -64,15 +64,15 @@ final class RetirementCheck {
   }
 
   /** Whether it may confirm a map, and take commands and appends. */
-  boolean hasPassed() {
+  public boolean hasPassed() {
     return fork == null && node.nanos() >= waitUntil;
   }
 
-  boolean hasFailed() {
+  public boolean hasFailed() {
     return fork != null;
   }
 
-  void onControllerMoved(int leader, PeerMessage.Update later) {
+  public void onControllerMoved(int leader, PeerMessage.Update later) {
     if (later.clusterId() != node.metadata().clusterId() || later.image().isEmpty()) {
       return;
     }
@@ -88,7 +88,7 @@ final class RetirementCheck {
     }
   }
 
-  void onMetadataChanged() {
+  public void onMetadataChanged() {
     if (fork != null && !fork.isControllerRetired()) {
       fork = null;
     } else if (fork != null && !fork.ofNode().knows(node.metadata().point())) {
@@ -103,7 +103,7 @@ final class RetirementCheck {
     }
   }
 
-  Stream<NodeReport.Notice> notices() {
+  public Stream<NodeReport.Notice> notices() {
     return fork != null ? Stream.of(new NodeReport.Notice(true, problem())) : Stream.empty();
   }
 

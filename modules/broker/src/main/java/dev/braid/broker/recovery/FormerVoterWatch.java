@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.FormerVoters;
@@ -22,7 +22,7 @@ import java.util.TreeMap;
  * that could contradict them. So each node remembers where voters were, and the controller's voters
  * keep dialling there. Each sends its metadata to whichever answers, for a {@link RetirementCheck}.
  */
-final class FormerVoterWatch {
+public final class FormerVoterWatch {
   static final long REDIAL_NANOS = 200 * Clock.MILLISECOND;
 
   /** A machine that loses power closes no connection. */
@@ -34,11 +34,18 @@ final class FormerVoterWatch {
   /** A voter dials on through an election. One that a restore missed must stop nothing. */
   private static final long ELECTION_NANOS = 3 * Clock.SECOND;
 
+  /** Where the list outlasts a restart. */
+  public interface Store {
+    FormerVoters formerVoters();
+
+    void save(FormerVoters latest);
+  }
+
   private record Place(Address address, long incarnation) {}
 
   private final NodeContext node;
   private final ClusterMetadata metadata;
-  private final NodeFolder folder;
+  private final Store folder;
   private final Map<Address, Probe> probes = new LinkedHashMap<>();
   private Map<Integer, Place> voters = Map.of();
   private long notedVersion;
@@ -46,7 +53,7 @@ final class FormerVoterWatch {
   private long shareAt;
   private long dialUntil = Long.MIN_VALUE;
 
-  FormerVoterWatch(NodeContext node, NodeFolder folder) {
+  public FormerVoterWatch(NodeContext node, Store folder) {
     this.node = node;
     this.metadata = node.metadata();
     this.folder = folder;
@@ -76,7 +83,7 @@ final class FormerVoterWatch {
     learn(left);
   }
 
-  void learn(List<FormerVoters.Left> left) {
+  public void learn(List<FormerVoters.Left> left) {
     FormerVoters merged = folder.formerVoters().with(left);
     if (!merged.equals(folder.formerVoters())) {
       folder.save(merged);
@@ -85,7 +92,7 @@ final class FormerVoterWatch {
     }
   }
 
-  void tick(boolean controllerAnswers) {
+  public void tick(boolean controllerAnswers) {
     dialUntil = controllerAnswers ? node.nanos() + ELECTION_NANOS : dialUntil;
     if (notedVersion != metadata.version()) {
       noteVoters();
@@ -138,7 +145,7 @@ final class FormerVoterWatch {
       this.address = address;
     }
 
-    void tick() {
+    public void tick() {
       if (node.nanos() >= dialAt) {
         hangUp();
         told = false;

@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.recovery;
 
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.History;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * <p>A leader adopts only the {@link #saved} catalog, and names it beside the entries that it
  * sends. A follower that has yet to save that one holds them.
  */
-final class CatalogGate {
+public final class CatalogGate {
   private record Held(int from, PeerMessage.OfLog message) {}
 
   private final ClusterMetadata metadata;
@@ -32,21 +32,21 @@ final class CatalogGate {
   /** The metadata has given way to another history, and the disk still has the old one. */
   private boolean forked;
 
-  CatalogGate(ClusterMetadata metadata) {
+  public CatalogGate(ClusterMetadata metadata) {
     this.metadata = metadata;
     this.saved = metadata.image();
   }
 
-  ClusterMetadata.Image saved() {
+  public ClusterMetadata.Image saved() {
     return saved;
   }
 
-  long savedVersion() {
+  public long savedVersion() {
     return forked ? 0 : saved.view().version();
   }
 
   /** The catalog that the receiver must have saved before it takes this message. */
-  History.Point neededFor(int log, LogMessage message) {
+  public History.Point neededFor(int log, LogMessage message) {
     boolean hasState =
         (message instanceof LogMessage.Append append && !append.frames().isEmpty())
             || message instanceof LogMessage.CheckpointChunk;
@@ -54,7 +54,7 @@ final class CatalogGate {
   }
 
   /** If not, it is held. */
-  boolean admits(int from, PeerMessage.OfLog message) {
+  public boolean admits(int from, PeerMessage.OfLog message) {
     History.Point needed = message.catalog();
     if (needed.version() == 0
         || needed.equals(savedCatalog)
@@ -66,11 +66,11 @@ final class CatalogGate {
   }
 
   /** The nodes whose messages wait, and which have the metadata that they wait for. */
-  Stream<Integer> senders() {
+  public Stream<Integer> senders() {
     return held.values().stream().map(Held::from);
   }
 
-  void onGaveWay() {
+  public void onGaveWay() {
     forked = true;
   }
 
@@ -80,7 +80,7 @@ final class CatalogGate {
   }
 
   /** Hands back all that is held, to be tried again. */
-  void onSaved(
+  public void onSaved(
       ClusterMetadata.Image image,
       History.Point catalog,
       BiConsumer<Integer, PeerMessage.OfLog> retry) {
