@@ -46,7 +46,7 @@ enum PastBug {
       with(Fault.REUSED_ID),
       it ->
           it.replace("broker.cluster.Fence", "accepts", YES)
-              .replace("broker.node.MetadataCache", "onReplacedBy", CodeBuilder::return_)
+              .replace("broker.node.MetadataStore", "onReplacedBy", CodeBuilder::return_)
               .replace("broker.cluster.Peers", "followMetadata", CodeBuilder::return_)
               .replace("log.Epochs", "supersedes", NO)),
   READMITTED_DISK(

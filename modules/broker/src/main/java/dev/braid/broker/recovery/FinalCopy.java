@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * acknowledged messages, so it first stops serving, and copies those into the cluster. It dials
  * with no introduction, so that nothing else of its history is believed.
  */
-public final class FinalCopy implements CopyTarget, Connection.Listener {
+final class FinalCopy implements CopyTarget, Connection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(FinalCopy.class);
 
   /** By then the replicas have closed their files. */

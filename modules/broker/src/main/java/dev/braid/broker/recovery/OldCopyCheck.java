@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * them is an old copy, and only this node's own disk may have what was acknowledged since. So this
  * one takes no part in any log until a voter has shown such an entry.
  */
-public final class OldCopyCheck {
+final class OldCopyCheck {
   private static final Logger LOG = LoggerFactory.getLogger(OldCopyCheck.class);
 
   private final NodeContext node;

@@ -9,7 +9,7 @@ import dev.braid.protocol.port.Clock;
  * Notices that this node's replica of the controller has rejoined alone, as after a vouch. The
  * others may be waiting for its testimony, which it gives only once it has taken their news.
  */
-public final class Reopening {
+final class Reopening {
   /** A majority that had reopened would have begun an election in a fraction of this time. */
   private static final long PATIENCE_NANOS = 2 * Clock.SECOND;
 

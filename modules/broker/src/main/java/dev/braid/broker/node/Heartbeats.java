@@ -1,0 +1,127 @@
+package dev.braid.broker.node;
+
+import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.ControllerContact;
+import dev.braid.broker.cluster.Fence;
+import dev.braid.broker.cluster.LogLoads;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.controller.Controller;
+import dev.braid.broker.recovery.CatalogGate;
+import dev.braid.protocol.codec.Format;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.port.Clock;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Tells the controller this node's news, and answers the heartbeats of other nodes. */
+final class Heartbeats {
+  private static final long BEAT_NANOS = 250 * Clock.MILLISECOND;
+
+  private final NodeContext node;
+  private final ClusterMetadata metadata;
+  private final Fence fence;
+  private final ControllerContact contact;
+  private final CatalogGate gate;
+  private final Replicas replicas;
+  private final ControllerSearch search;
+  private long beatAt;
+  private boolean beatQueued;
+
+  Heartbeats(NodeContext node, ControllerContact contact, CatalogGate gate, Replicas replicas) {
+    this.node = node;
+    this.metadata = node.metadata();
+    this.fence = node.peers().fence();
+    this.contact = contact;
+    this.gate = gate;
+    this.replicas = replicas;
+    this.search = new ControllerSearch(node);
+  }
+
+  void tick(long now) {
+    if (now >= beatAt || metadata.version() == 0) {
+      beat();
+    }
+  }
+
+  /** There is news that should not wait for the next heartbeat. */
+  void beatSoon() {
+    if (!beatQueued) {
+      beatQueued = true;
+      node.loop().execute(this::beat);
+    }
+  }
+
+  private void beat() {
+    beatQueued = false;
+    beatAt = node.nanos() + node.loop().untilNext(BEAT_NANOS);
+    PeerMessage heartbeat = heartbeat();
+    Set<Integer> targets = new TreeSet<>(List.of(contact.leader()));
+    gate.senders().forEach(targets::add);
+    if (!contact.isAnswered()) {
+      search.widen(heartbeat, targets);
+    }
+    targets.forEach(target -> node.peers().send(target, heartbeat));
+  }
+
+  private PeerMessage heartbeat() {
+    return new PeerMessage.Heartbeat(
+        node.settings().self(),
+        fence.incarnation(),
+        metadata.point(),
+        gate.savedVersion(),
+        contact.isAnswered(),
+        Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
+        replicas.stalled(),
+        replicas.led(),
+        replicas.leaders().map(Leader::load).toList(),
+        replicas.adopted(),
+        replicas.controller().map(Controller::epochsToReport).orElse(List.of()),
+        Format.CURRENT,
+        replicas.use());
+  }
+
+  /**
+   * Says whether it has asked. A node that has yet to hear a controller does not: it may be a
+   * restored copy, and the peer one that the restore missed.
+   */
+  boolean askForNews(int peer) {
+    if (contact.wasEverAnswered()) {
+      node.marks().hit("node.peer_ahead");
+      node.peers().send(peer, heartbeat());
+    }
+    return contact.wasEverAnswered();
+  }
+
+  void onHeartbeat(int from, PeerMessage.Heartbeat heartbeat) {
+    if (heartbeat.incarnation() < fence.incarnationOf(from)) {
+      // What is sent to its ID goes to its replacement, so it would never learn that it is fenced.
+      node.peers()
+          .sendToAddress(
+              heartbeat.node().address(), new PeerMessage.Fenced(fence.incarnationOf(from)));
+    }
+    if (!contact.isAnswered()) {
+      search.passOnAddress(heartbeat);
+    }
+    replicas
+        .controller()
+        .filter(Controller::isLeading)
+        .ifPresentOrElse(
+            it -> it.onHeartbeat(heartbeat),
+            () ->
+                node.peers()
+                    .answer(heartbeat, metadata, controllerFor(heartbeat), LogLoads.UNKNOWN));
+  }
+
+  /**
+   * This node may be a stranger to one that is a term behind. That takes a controller's name for
+   * proof that this history is still in use, so it is told only of one that answers.
+   */
+  private int controllerFor(PeerMessage.Heartbeat heartbeat) {
+    boolean unproven =
+        !contact.isAnswered() && metadata.history().hasTermAfter(heartbeat.version());
+    return unproven || contact.leader() == node.id() ? Ids.NO_NODE : contact.leader();
+  }
+}
