@@ -34,7 +34,7 @@ class Watch(Box):
         self.heal()
 
     def install_old(self):
-        source = os.environ.get("RELEASED") or subprocess.check_output([self.checkout / ".ci/released"], text=True).strip()
+        source = os.environ.get("RELEASED") or subprocess.check_output([self.checkout / ".ci/released", "a5a6928b"], text=True).strip()
         shutil.copytree(next(Path(source).glob(".braid/build/cli-*")), "/run/old/lib")
         sh(f"cp {source}/braid {source}/modules/server/src/main/resources/dev/braid/server/node*.options /run/old")
 

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Tag("slow")
 class LastReleaseIT {
-  private static final int RELEASED_FORMAT = 4;
+  private static final int RELEASED_FORMAT = 5;
   private static final List<String> TODAY = List.of("-cp", Launch.DEFAULT.classpath());
   private static final List<String> TOPICS = List.of(Load.TOPIC, OldClients.TOPIC);
 

@@ -12,14 +12,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An archive and bookmarks that a5a6928b wrote still work. {@code history.sh} made them. */
+/** An archive and bookmarks that each release wrote still work. {@code history.sh} made them. */
+@ParameterizedClass
+@ValueSource(strings = {"a5a6928b", "fb4bf858"})
 class OldHistoryIT {
-  private static final Path SAMPLE = Path.of("src", "test", "folders", "a5a6928b-history.tar.gz");
   private static final String LIVE = "./braid read payments --json";
   private static final String OFFLINE = LIVE + " --archive archive --offline";
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
+  @Parameter private String release;
   @TempDir private Path folder;
   private Release braid;
   private List<String> all;
@@ -27,7 +32,8 @@ class OldHistoryIT {
   @BeforeEach
   void unpack() throws Exception {
     braid = new Release(folder);
-    Files.copy(SAMPLE, folder.resolve("old.tar.gz"));
+    Path sample = Path.of("src", "test", "folders", release + "-history.tar.gz");
+    Files.copy(sample, folder.resolve("old.tar.gz"));
     SampleFolders.run(folder, "tar -xzf old.tar.gz && tar -czf nodes.tar.gz node-*/data");
     all = messages("cat all");
     assertThat(all).hasSize(120);
