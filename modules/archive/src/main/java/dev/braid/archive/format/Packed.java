@@ -23,11 +23,8 @@ public final class Packed<T> {
   }
 
   public byte[] pack(T value) {
-    try {
-      return packBytes(codec.in(WRITTEN).encode(value));
-    } catch (IllegalArgumentException tooNew) { // Only a raised cluster gives such a value.
-      return packBytes(codec.in(Format.CURRENT).encode(value), Format.CURRENT);
-    }
+    int format = codec.oldestFormatFor(value, WRITTEN);
+    return packBytes(codec.in(format).encode(value), format);
   }
 
   /** The name is for the error, if the bytes are damaged or a later release's. */

@@ -22,6 +22,7 @@ import java.util.Optional;
  * first. Format 4 has only the checksum, and then the count of options, which is never zero.
  */
 record BookmarkFile(Path file, List<String> options) {
+  private static final int FIRST_MARKED = 5;
   private static final Codec<Saved> CODEC = Codec.of(Saved.class);
 
   private record Saved(List<String> options, Bookmark.Image bookmark) {}
@@ -56,8 +57,10 @@ record BookmarkFile(Path file, List<String> options) {
   }
 
   void write(Bookmark.Image bookmark) {
-    ByteWriter out = new ByteWriter().int32(0).int8(0).int8(Format.CURRENT);
-    CODEC.write(out, new Saved(options, bookmark));
+    Saved saved = new Saved(options, bookmark);
+    int format = CODEC.oldestFormatFor(saved, FIRST_MARKED);
+    ByteWriter out = new ByteWriter().int32(0).int8(0).int8(format);
+    CODEC.in(format).write(out, saved);
     try {
       if (Files.exists(file) && !Files.isRegularFile(file)) {
         throw new IllegalArgumentException(file + " is not a plain file");

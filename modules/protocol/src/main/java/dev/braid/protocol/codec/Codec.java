@@ -101,6 +101,25 @@ public sealed class Codec<T> permits FrameCodec {
     return before.in(other);
   }
 
+  /** Whether the value can be written in that format. */
+  public boolean fits(T value, int format) {
+    try {
+      in(format).write(new ByteWriter(), value);
+      return true;
+    } catch (IllegalArgumentException tooNew) {
+      return false;
+    }
+  }
+
+  /** The first format from {@code least} on that holds the value: the most releases read it. */
+  public int oldestFormatFor(T value, int least) {
+    int oldest = least;
+    while (oldest < Format.CURRENT && !fits(value, oldest)) {
+      oldest++;
+    }
+    return oldest;
+  }
+
   /** The member of a union that these bytes begin as; or the union, if none. It decodes nothing. */
   public Class<?> kindOf(byte[] bytes) {
     return kindOf(bytes, 0, bytes.length);

@@ -65,16 +65,6 @@ public final class FrameCodec<T> extends Codec<T> {
     return out;
   }
 
-  /** Whether the value can be written in that format. */
-  public boolean fits(T value, int format) {
-    try {
-      in(format).write(new ByteWriter(), value);
-      return true;
-    } catch (IllegalArgumentException tooNew) {
-      return false;
-    }
-  }
-
   @Override
   public T decode(ByteSlice frame) {
     return decode(frame, Format.CURRENT);

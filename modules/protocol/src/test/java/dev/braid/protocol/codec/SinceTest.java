@@ -51,6 +51,13 @@ class SinceTest {
   }
 
   @Test
+  void aValueNeedsOnlyTheFormatOfItsNewestPart() {
+    assertThat(NOW.oldestFormatFor(polygon("", Colour.RED), 2)).isEqualTo(2);
+    assertThat(NOW.oldestFormatFor(polygon("", Colour.BLUE), 2)).isEqualTo(3);
+    assertThat(NOW.oldestFormatFor(new Circle(4), 4)).isEqualTo(4);
+  }
+
+  @Test
   void nothingIsWrittenInAFormatThatWouldLoseIt() {
     assertThatThrownBy(() -> BEFORE.encode(polygon("top", Colour.RED)))
         .hasMessage("format 2 has no Corner.name");
