@@ -14,12 +14,10 @@ import dev.braid.history.Span;
 import dev.braid.view.CopyLag;
 import dev.braid.view.Snapshot;
 import dev.braid.view.Units;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,9 +28,6 @@ import picocli.CommandLine.Parameters;
     description = "Keeps a topic's history in a bucket or a folder, and restores it.",
     subcommands = ArchiveRestoreCommand.class)
 final class ArchiveCommand {
-  /** A copier of a5a6928b reports its progress just before the manifest is written. */
-  private static final Duration MANIFEST_WAIT = Duration.ofSeconds(3);
-
   /**
    * An archive's state.
    *
@@ -105,17 +100,14 @@ final class ArchiveCommand {
 
   /** Its lag is its group's, which says nothing of an old copy. */
   private static void requireWhole(Archive archive, List<Span> passed) {
-    if (!Offsets.of(archive.newest().archived()).ahead(passed).isEmpty()) {
-      LockSupport.parkNanos(MANIFEST_WAIT.toNanos());
-      List<Span> lacking = Offsets.of(archive.newest().archived()).ahead(passed);
-      if (!lacking.isEmpty()) {
-        throw new ArchiveException(
-            archive
-                + " lacks "
-                + lacking.getFirst()
-                + ", which its copiers have passed. It is an old copy, or its newest manifests are"
-                + " missing");
-      }
+    List<Span> lacking = Offsets.of(archive.newest().archived()).ahead(passed);
+    if (!lacking.isEmpty()) {
+      throw new ArchiveException(
+          archive
+              + " lacks "
+              + lacking.getFirst()
+              + ", which its copiers have passed. It is an old copy, or its newest manifests are"
+              + " missing");
     }
   }
 
