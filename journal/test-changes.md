@@ -1389,3 +1389,10 @@ No second reader has seen these:
 - `record/copies.py` also checks H11 where retention is 24 h, since a copy now always says that earlier messages may have expired. It was not run.
 - `GrpcReconnectionIT.aVoucherThatStandsByHoldsNothing` stands by on another gateway than its worker's, which now refuses.
 - `LostSeedIT` gained assertions, and the mark of reopened-lane-expires-unreported moved to `LostLineageTest`.
+
+## Since fb4bf858
+
+| test | change | verdict of a second reader |
+| --- | --- | --- |
+| The simulator's seeds (`SystemScenario.firstFormat`) | Two thirds of them began in format 4. Of those, the odd ones now begin in format 5, which every released cluster is in while it rolls. No draw changed | |
+| `LastReleaseIT` | Rolls from fb4bf858 in format 5, and not from a5a6928b in format 4 | |

@@ -96,7 +96,7 @@ class LaterHistoryTest {
   }
 
   @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {Format.FIRST_ROLLING, Format.CURRENT})
+  @ValueSource(ints = {Format.FIRST_ROLLING, 5, Format.CURRENT})
   void andThoughAReplayHasLandedOnItsOldOffsets(int format) {
     start(4, format);
     Rollback rollback = new Rollback(cluster);

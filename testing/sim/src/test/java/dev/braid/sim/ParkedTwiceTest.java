@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sub-key is parked in its lane, and again in the lane into which a lost history is copied. */
 @ParameterizedClass(name = "in format {0}")
-@ValueSource(ints = {Format.FIRST_ROLLING, Format.CURRENT})
+@ValueSource(ints = {Format.FIRST_ROLLING, 5, Format.CURRENT})
 class ParkedTwiceTest {
   private final SimCluster cluster;
   private final Set<MessageId> poison = new HashSet<>();

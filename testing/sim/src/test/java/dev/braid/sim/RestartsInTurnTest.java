@@ -26,7 +26,7 @@ class RestartsInTurnTest {
   private int log;
 
   @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {Format.FIRST_ROLLING, Format.CURRENT})
+  @ValueSource(ints = {Format.FIRST_ROLLING, 5, Format.CURRENT})
   void aRestartBeforeTheControllersOutageDoesNotCountDuringIt(int format) {
     start(format);
     SimNode leader = cluster.leaderOf(log);

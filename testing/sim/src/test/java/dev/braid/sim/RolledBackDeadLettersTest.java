@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log loses its count of a sub-key's dead letters with two disks, and their topic keeps them. */
 @ParameterizedClass(name = "in format {0}")
-@ValueSource(ints = {Format.FIRST_ROLLING, Format.CURRENT})
+@ValueSource(ints = {Format.FIRST_ROLLING, 5, Format.CURRENT})
 class RolledBackDeadLettersTest {
   private static final List<Integer> ROLLED_BACK = List.of(1, 2, 3);
   private static final List<Integer> INTACT = List.of(5, 6);

@@ -34,7 +34,8 @@ class OldFoldersIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
   static Stream<String> samples() {
-    return Stream.concat(BEFORE_NAMED_PRODUCERS.stream(), Stream.of("d196642b", "a5a6928b", "fb4bf858"))
+    return Stream.concat(
+            BEFORE_NAMED_PRODUCERS.stream(), Stream.of("d196642b", "a5a6928b", "fb4bf858"))
         .flatMap(release -> Stream.of(release + "-tail", release + "-checkpoints"));
   }
 

@@ -43,10 +43,10 @@ import java.util.stream.IntStream;
 public final class SystemScenario implements Target {
   private static final int MOST_DESTROYED = 2;
 
-  /** The cluster's format: the newest, the oldest that rolls, or that one until it is raised. */
+  /** The cluster's format: the newest, an earlier one, or that one until it is raised. */
   private enum Formats {
     NEWEST,
-    OLDEST,
+    EARLIER,
     RAISED
   }
 
@@ -75,14 +75,7 @@ public final class SystemScenario implements Target {
     int zones = dice.pick(List.of(1, 1, 3));
     LogSettings log = drawLogSettings();
     world.say(size + " nodes in " + zones + " zones, " + tuning + ", " + log + ", " + formats);
-    this.cluster =
-        SimCluster.found(
-            world,
-            size,
-            zones,
-            log,
-            tuning,
-            formats == Formats.NEWEST ? Format.CURRENT : Format.FIRST_ROLLING);
+    this.cluster = SimCluster.found(world, size, zones, log, tuning, firstFormat());
     this.nemesis = new Nemesis(world, this, plan);
     this.restarts = new Restarts(cluster, nemesis);
     this.bonds = new Bonds(cluster, nemesis, restarts);
@@ -90,6 +83,13 @@ public final class SystemScenario implements Target {
 
   public static Map<String, Long> play(World world) {
     return new SystemScenario(world).play();
+  }
+
+  /** The seeds take the earlier formats in turn. */
+  private int firstFormat() {
+    return formats == Formats.NEWEST
+        ? Format.CURRENT
+        : Format.FIRST_ROLLING + Math.floorMod(world.seed(), Format.CURRENT - Format.FIRST_ROLLING);
   }
 
   /** Whether faults come one at a time, so that no write may fail. */
@@ -248,7 +248,7 @@ public final class SystemScenario implements Target {
   private Map<String, Long> marks(Operator operator, WriteProbes probes) {
     Map<String, Long> marks = cluster.marks();
     probes.marks().forEach(mark -> marks.put(mark, 1L));
-    marks.put("formats " + (formats == Formats.RAISED && !raised ? Formats.OLDEST : formats), 1L);
+    marks.put("formats " + (formats == Formats.RAISED && !raised ? Formats.EARLIER : formats), 1L);
     marks.put("style " + plan.style(), 1L);
     nemesis.used().forEach(fault -> marks.put("fault " + fault, 1L));
     operator.used().forEach(action -> marks.put("command " + action, 1L));
