@@ -5,7 +5,6 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | area | lead |
 | --- | --- |
 | workers | After a rollback, a long call may overlap another if it is in another log, or if the leader has not restarted |
-| producers | An honest replay may be called skipped if its lane's parents have been retired: 20 random lineages did not show it |
 | producers | With three clusters of `record/mix.py` on four cores, two runs ended with named sends that had no answer. In one, 136 sends failed for good as unknown, past a producer window of 20 s |
 | nodes | `MembersCheck` counts a restart only once it has an epoch. A replica that was cut off may serve beside one retired disk, while a second has testified and has yet to take one |
 | reads | Each read at a lane's end commits an entry, which may use up a full disk's reserve |

@@ -1396,3 +1396,4 @@ No second reader has seen these:
 | --- | --- | --- |
 | The simulator's seeds (`SystemScenario.firstFormat`) | Two thirds of them began in format 4. Of those, the odd ones now begin in format 5, which every released cluster is in while it rolls. No draw changed | |
 | `LastReleaseIT` | Rolls from fb4bf858 in format 5, and not from a5a6928b in format 4 | |
+- Since [nothing is presumed](unproved-rows.md), `SkippedRowsTest`, `ProvedDuplicatesTest`, `SpareNamesTest` and `DisagreeingCopiesTest` want "unproved" where they wanted a presumed duplicate, or "unknown" under `replaying`. The test of a copy of a copy wants its gap reported, and no longer filled in. The marked tests of two limits now assert the true answers. `copies/Replay.java` goes on past an unproved row.

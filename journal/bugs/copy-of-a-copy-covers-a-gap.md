@@ -1,6 +1,6 @@
 # copy-of-a-copy-covers-a-gap
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester (a model), by reading, as what is left of [way-back-confirms-unstored-rows](way-back-confirms-unstored-rows.md). It has been shown only in the simulator
 
@@ -15,10 +15,12 @@ It takes an outbox that was not replayed between the two copyings.
 
 `SpareNames.infer` takes a copied row to show that all of its name's lower numbers in the copy's range are stored. That is false of a lane that itself holds copies, and only a planned switch brings the source's true marks.
 
-## Why it is open
+## Fix
 
-No fix was built. A copier could say which of its source's lanes hold copies. But such a row proves only its own position, so a name would take a mark for each sub-key. Or a leader could store a covered row once a search of whole lanes has missed it, which needs a new command.
+[Nothing is presumed](../unproved-rows.md). With `replaying`, a row under a false mark is reported as unproved, and the replay goes on. None is confirmed.
+
+Such a row is not filled in: its sender has to look for it, and send it under a new number. Two ways to fill it in were not built. A copier could say which of its source's lanes hold copies. But such a row proves only its own position, so a name would take a mark for each sub-key. Or a leader could store a covered row once a search of whole lanes has missed it, which needs a new command.
 
 ## Test
 
-`SpareNamesTest.aReplayFillsInWhatACopyOfACopyLacks`.
+`SpareNamesTest.aReplayReportsWhatACopyOfACopyLacksAndGoesOn`.

@@ -1,6 +1,6 @@
 # lone-skip-is-presumed-stored
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a model, by reading what is left of [fresh-skip-is-presumed-stored](fresh-skip-is-presumed-stored.md). It has been shown only in the simulator
 
@@ -16,16 +16,14 @@ A search suspects a skip only if it finds a lower number of the name in the row'
 
 After a planned switch, a lower number of another sub-key [does not count if it may be a copy](switch-stops-an-honest-replay.md), and the lane need not have been trimmed. Any record may be one in a topic from format 4, or in an ancestor in another log, since no message between logs dates a lane's copies. A search that has no room left for positions may miss one of the same sub-key too.
 
-## Why it is open
+## Fix
 
-No fix was built. These were weighed.
+Nothing is presumed. A row that no search finds is refused as unproved, which every client takes for a failure. With `replaying`, a new client reports it and goes on. [The options](../unproved-rows.md) are weighed on their own page.
 
-| option | why not |
-| --- | --- |
-| Never presume | A released client's honest replay of expired rows would fail for good |
-| Look for a lower number in every lane of the topic | Each honest replay of expired rows would read the whole topic, and fail wherever one lane retains more than another |
-| Keep each name's highest number in each lane, even below its floor | It would tell a lane that never had a higher row. But a name would take a mark for every lane, and a skip below a later row would still be presumed |
+## Cost
+
+An honest replay of expired rows now leaves rows for someone to check. A client of the last release stops at the first.
 
 ## Test
 
-`SkippedRowsTest.aSkippedRowIsNotPresumedInALaneThatHasNoLowerOne`.
+`SkippedRowsTest.aSkippedRowIsNotConfirmedInALaneThatHasNoLowerOne`, `NamedProducerIT`, and [its script](../../testing/repro/copies/lone-skip-is-presumed-stored), which can use the last release's client.

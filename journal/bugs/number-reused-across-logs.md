@@ -1,6 +1,6 @@
 # number-reused-across-logs
 
-- Status: open
+- Status: not a bug
 - Class: Wrong answers
 - Found by: a tester of a5a6928b (a model), as part of [broken-numbering-goes-unnoticed](broken-numbering-goes-unnoticed.md)
 
@@ -14,9 +14,9 @@ The receipt is true, and the two messages have different IDs. Nothing is lost or
 
 A log knows only the numbers that have reached it, and the floor that came with the last.
 
-## Why it is open
+## Why it is a limit
 
-No fix is possible while a lane takes writes whenever its producer reaches a majority of its replicas (B14).
+Both answers are true, and [the guide](../../docs/named-producers.md#limits) states it. No fix is possible while a lane takes writes whenever its producer reaches a majority of its replicas (B14).
 
 1. Take two logs with no node in common, and cut the cluster between them. Each side has a copy of the producer.
 2. If only the first side is offered number 95, that is honest, so it must store it. The same holds for the second.
@@ -41,4 +41,4 @@ The argument is about a rule that always holds. Without a cut, a new process cou
 
 ## Test
 
-`ProvedDuplicatesTest.aNumberThatTwoCopiesUseAtOnceIsStoredOnce` is the case that no such question would catch, and `aNumberThatIsReusedInAnotherLogIsAConflict` the one that it might. `DisagreeingCopiesTest.aNameIsServedOnBothSidesOfAPartition` shows the first two steps.
+`ProvedDuplicatesTest.aNumberThatIsReusedForAnotherKeyIsStoredOrRefusedAsItsAnswerSays` checks each answer against the lanes. `DisagreeingCopiesTest.aNameIsServedOnBothSidesOfAPartition` shows the first two steps.

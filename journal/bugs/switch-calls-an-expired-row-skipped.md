@@ -8,7 +8,7 @@
 
 After a planned switch, an honest replay of rows that retention had dropped is told "not written", even with `replaying`, though a group has handled them.
 
-- **Promises:** 5 ("not written" is always true), H11, and [rows that retention has dropped](../../docs/named-producers.md#rows-that-retention-has-dropped).
+- **Promises:** 5 ("not written" is always true), H11, and [rows that retention has dropped](../../docs/named-producers.md#unproved-rows).
 - **Trigger:** a relay stores rows 1 to 100 at East, a group handles them, and they expire. A mirror then starts, and the topic is switched. The relay replays the rows at West. It takes no fault.
 - **Effect:** `NumberConflictException: not written: number 6 was skipped, or was used for another message`. No replay gets past it. The guide says to send such a row under a higher number, which books it twice, under two IDs.
 - **Control:** the same replay at East, with no switch, is confirmed.

@@ -11,7 +11,7 @@ After a planned switch, a named producer that kept both rules cannot replay rows
 No fault is needed. East's lane has been split, and an outbox stores rows 0 to 99. A group is stuck on one order, which holds one lane's retention, and the other lane's 40 rows expire. The topic is mirrored, and switched to West, which has one lane. The outbox replays rows 0 to 119 with `replaying`.
 Row 1 fails: `unknown: number 1 has been passed, but retention has dropped the proof`. So does the next replay. By reading, that lasts until row 0 expires at West, which the stuck group prevents, or until someone takes the rows out of the outbox by hand.
 
-That breaks the manual's [cure for rows that retention has dropped](../../docs/named-producers.md#rows-that-retention-has-dropped), which names no such exception, and its promise that a named producer survives its own crash. It showed on ea15b959 in 2 runs of 2. In the control the outbox replays at East, and every row is confirmed.
+That breaks the manual's [cure for rows that retention has dropped](../../docs/named-producers.md#unproved-rows), which names no such exception, and its promise that a named producer survives its own crash. It showed on ea15b959 in 2 runs of 2. In the control the outbox replays at East, and every row is confirmed.
 **It is new in ca337381.** On fa7f3187 the same replay at West gets 60 `DUPLICATE`, 40 `PRESUMED_DUPLICATE` and 20 `STORED`. [fresh-skip-is-presumed-stored](fresh-skip-is-presumed-stored.md) gave it as a cost, but neither the manual nor the known issues had it. That bug took a producer that broke a rule, and this one takes none.
 
 ## Cause

@@ -4,7 +4,17 @@ from ._cluster import Cluster
 from ._member import WorkerOptions
 from ._sender import ProducerOptions
 from ._threaded import NamedProducer, Producer, Worker
-from ._types import BraidError, Delivery, Message, NumberConflictError, PoisonMessageError, Receipt, SendError, Status
+from ._types import (
+    BraidError,
+    Delivery,
+    Message,
+    NumberConflictError,
+    PoisonMessageError,
+    Receipt,
+    SendError,
+    Status,
+    UnprovedError,
+)
 
 __all__ = [
     "BraidError",
@@ -19,6 +29,7 @@ __all__ = [
     "Receipt",
     "SendError",
     "Status",
+    "UnprovedError",
     "Worker",
     "WorkerOptions",
 ]

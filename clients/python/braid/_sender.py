@@ -13,7 +13,7 @@ from typing import TypeAlias
 
 from . import braid_pb2 as wire
 from ._cluster import Cluster, ElapsedClock, Gateways, SilenceError
-from ._types import BraidError, Message, NumberConflictError, Receipt, SendError, Status
+from ._types import BraidError, Message, NumberConflictError, Receipt, SendError, Status, UnprovedError
 
 _SILENCE_SECONDS = 2
 _MOST_SILENCE_SECONDS = 16
@@ -34,7 +34,7 @@ class ProducerOptions:
     buffer_bytes: int = 32 << 20
     """While sends without receipts hold more than this, the application is made to wait."""
     replaying: bool = False
-    """For a named producer: confirm a number that it has passed, though retention has dropped the proof."""
+    """For a named producer: go on past a message that the cluster cannot prove to be stored. See UnprovedError."""
 
     def __post_init__(self) -> None:
         if not 0 < self.deadline <= _RESEND_SECONDS or self.buffer_bytes <= 0:
@@ -88,6 +88,8 @@ class Sender:
         self._refusal: SendError | None = None
         """Why it takes no more sends."""
         self._has_failures = False
+        self._unproved: UnprovedError | None = None
+        """The first. It stops nothing, but no flush succeeds after it."""
         self._ended = False
         self._accepts_until = float("inf")
         self._stream = _Stream(self)
@@ -140,6 +142,12 @@ class Sender:
                 self._answered.wait_for(self.has_room)
 
     def flush(self) -> None:
+        self.await_answers()
+        if self._unproved:
+            raise self._unproved
+
+    def await_answers(self) -> None:
+        """Raises the SendError that has stopped it, if any."""
         self._require_own_process()
         if getattr(_this_thread, "in_callback", False):
             raise RuntimeError("a callback of a send cannot wait for a producer")
@@ -196,9 +204,15 @@ class Sender:
             why = self._gateways.trouble
             raise BraidError("DEADLINE_EXCEEDED", f"no receipt in {self._options.deadline} s, after {why}")
 
-    def _settle(self, receipts: Sequence[wire.Receipt]) -> None:
-        outcomes = {it.number: Receipt(it.id, Status(it.status)) for it in receipts}
+    def _settle(self, response: wire.ProduceResponse) -> None:
+        outcomes: dict[int, Receipt | SendError] = {
+            it.number: Receipt(it.id, Status(it.status)) for it in response.receipts
+        }
         with self._lock:
+            for number in response.unproved:
+                why = f"the name has passed number {number}, and the cluster cannot prove that its message is stored"
+                outcomes[number] = error = UnprovedError("ABORTED", why)
+                self._unproved = self._unproved or error
             answered = [(self._claim(number), it) for number, it in outcomes.items() if number in self._unanswered]
         self._complete(answered)
 
@@ -324,7 +338,7 @@ class _Stream:
         response, sender = wire.ProduceResponse.FromString(data), self._sender
         if response.HasField("binding"):
             sender._open.binding.CopyFrom(response.binding)
-        if response.receipts or response.working or not self._stamp:
+        if response.receipts or response.unproved or response.working or not self._stamp:
             self._progress_at = time.monotonic()
         with self._changed:
             if not self._stamp:
@@ -332,9 +346,9 @@ class _Stream:
             self._stamp = wire.ProduceRequest(stamp=response.stamp).SerializeToString()
         if response.HasField("conflict"):
             sender._conflict = response.conflict
-        if response.receipts:
+        if response.receipts or response.unproved:
             sender._gateways.failures, sender._silence = 0, _SILENCE_SECONDS
-            sender._settle(response.receipts)
+            sender._settle(response)
 
     def on_tick(self) -> None:
         sender, now = self._sender, time.monotonic()

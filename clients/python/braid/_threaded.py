@@ -35,7 +35,7 @@ class _AnyProducer:
         self._sender.begin_closing()
         try:
             while not self._sender.close_if_idle():
-                self.flush()
+                self._sender.await_answers()
         finally:
             self.abort()
 

@@ -37,7 +37,6 @@ class Status(enum.Enum):
 
     STORED = 1
     DUPLICATE = 2
-    PRESUMED_DUPLICATE = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,6 +72,13 @@ class SendError(BraidError):
 
 class NumberConflictError(SendError):
     """The send's number was skipped, or was used for another message."""
+
+
+class UnprovedError(SendError):
+    """The name has passed the send's number, and the cluster cannot prove that its message is stored.
+
+    No replay will store it. It is raised only with `replaying`, and the producer goes on.
+    """
 
 
 class PoisonMessageError(Exception):

@@ -73,7 +73,7 @@ class _AnyProducer:
             flushed = -1  # An answered send's callbacks may be waiting for the loop. They run before a flush returns.
             while flushed < self._sends or not self._sender.close_if_idle():
                 flushed = self._sends
-                await self.flush()
+                await _in_own_thread(self._sender.await_answers)
         finally:
             self.abort()
 

@@ -101,6 +101,17 @@ class ClientTest(unittest.TestCase):
         self.assertRaises(SendError, producer.send, 9, PAYMENT)
         self.assertRaises(SendError, producer.close)
 
+    def test_an_unproved_row_is_reported_and_the_replay_goes_on(self):
+        producer = NamedProducer(CLUSTER, "trimmed", "python", ProducerOptions(replaying=True))
+        skipped, new = producer.send(2, PAYMENT), producer.send(4, PAYMENT)
+        self.assertIsInstance(skipped.exception(), braid.UnprovedError)
+        self.assertEqual(new.result().status, Status.STORED)
+        self.assertRaises(braid.UnprovedError, producer.flush)
+        last = producer.send(5, PAYMENT)
+        self.assertRaises(braid.UnprovedError, producer.close)
+        self.assertEqual(last.result().status, Status.STORED)
+        self.assertRaises(SendError, NamedProducer(CLUSTER, "trimmed", "python").send(2, PAYMENT).result)
+
     def test_broken_connections_lose_repeat_and_reorder_nothing(self):
         link = Link(1e9)
         with Producer(link.cluster, self.topic, ProducerOptions(buffer_bytes=200_000)) as producer:

@@ -8,7 +8,7 @@ import type { Message__Output } from "./generated/braid/v1/Message.js";
 import type { ProduceRequest } from "./generated/braid/v1/ProduceRequest.js";
 import type { ProduceResponse__Output } from "./generated/braid/v1/ProduceResponse.js";
 import { toWire } from "./messages.js";
-import { BraidError, type Message, NumberConflictError, type Receipt, SendError } from "./types.js";
+import { BraidError, type Message, NumberConflictError, type Receipt, SendError, UnprovedError } from "./types.js";
 
 const SILENCE_MS = 2_000;
 const MOST_SILENCE_MS = 16_000;
@@ -17,14 +17,14 @@ const YIELD_MS = 5;
 const REQUEST_RECORDS = 1_000;
 const REQUEST_BYTES = 60_000;
 const SEND_OVERHEAD_BYTES = 512;
-const STATUSES = ["stored", "duplicate", "presumed-duplicate"] as const;
+const STATUSES = ["stored", "duplicate"] as const;
 
 export interface ProducerOptions {
   /** After this long, a send without a receipt fails. Default: 60,000, and at most 300,000. */
   deadlineMillis?: number;
   /** While sends without receipts hold more than this, `drain` waits. Default: 32 MiB. */
   bufferBytes?: number;
-  /** For a named producer: confirm a number that it has passed, though retention has dropped the proof. */
+  /** For a named producer: go on past a message that the cluster cannot prove to be stored. See UnprovedError. */
   replaying?: boolean;
 }
 
@@ -66,6 +66,8 @@ abstract class AnyProducer {
   /** Why it takes no more sends. */
   #refusal?: SendError;
   #hasFailures = false;
+  /** The first. It stops nothing, but no flush succeeds after it. */
+  #unproved?: UnprovedError;
   #ended = false;
   #closed = false;
   #acceptsUntil = Infinity;
@@ -126,7 +128,7 @@ abstract class AnyProducer {
     if (this.#heldBytes > this.#bufferBytes) {
       for (const send of this.#unanswered.values()) {
         if (this.#heldBytes <= this.#bufferBytes * 0.75) break;
-        await send.settled;
+        await Promise.allSettled([send.settled]);
       }
     }
     if (this.#hasFailures) throw this.#refusal;
@@ -134,6 +136,11 @@ abstract class AnyProducer {
 
   /** Waits for every send so far. Rejects with a SendError if any has ever failed. */
   async flush(): Promise<void> {
+    await this.#awaitAnswers();
+    if (this.#unproved) throw this.#unproved;
+  }
+
+  async #awaitAnswers(): Promise<void> {
     await Promise.allSettled([...this.#unanswered.values()].map((send) => send.settled));
     if (this.#hasFailures) throw this.#refusal;
   }
@@ -146,9 +153,10 @@ abstract class AnyProducer {
     this.#acceptsUntil = Math.min(this.#acceptsUntil, performance.now() + this.#deadlineMillis);
     try {
       do {
-        await this.flush();
+        await this.#awaitAnswers();
         await nextTurn(); // Whatever awaited those sends may send more.
       } while (this.#unanswered.size || this.#hasFailures);
+      if (this.#unproved) throw this.#unproved;
       this.#closed = true;
     } finally {
       this.abort();
@@ -203,20 +211,31 @@ abstract class AnyProducer {
     });
   }
 
-  #onResponse(attempt: Attempt, { receipts, stamp, working, conflict, binding }: ProduceResponse__Output): void {
+  #onResponse(attempt: Attempt, response: ProduceResponse__Output): void {
+    const { receipts, unproved, stamp, working, conflict, binding } = response;
     this.#binding ??= binding;
-    if (receipts.length || working || !attempt.stamp) attempt.progressAt = performance.now();
+    if (receipts.length || unproved.length || working || !attempt.stamp) attempt.progressAt = performance.now();
     attempt.stamp = stamp;
     this.#conflict ??= conflict;
     for (const { number, id, status } of receipts) {
-      const send = this.#unanswered.get(number) as Send;
-      this.#unanswered.delete(number);
-      this.#heldBytes -= send.bytes + SEND_OVERHEAD_BYTES;
-      this.#gateways.failures = 0;
-      this.#silenceMillis = SILENCE_MS;
-      send.resolve({ id, status: STATUSES[status - 1] });
+      this.#takeAnswered(number).resolve({ id, status: STATUSES[status - 1] });
+    }
+    for (const number of unproved) {
+      const why = `the name has passed number ${number}, and the cluster cannot prove that its message is stored`;
+      const error = new UnprovedError("ABORTED", why);
+      this.#unproved ??= error;
+      this.#takeAnswered(number).reject(error);
     }
     this.#write(attempt);
+  }
+
+  #takeAnswered(number: string): Send {
+    const send = this.#unanswered.get(number) as Send;
+    this.#unanswered.delete(number);
+    this.#heldBytes -= send.bytes + SEND_OVERHEAD_BYTES;
+    this.#gateways.failures = 0;
+    this.#silenceMillis = SILENCE_MS;
+    return send;
   }
 
   #onTick({ stream, progressAt, stamp }: Attempt): void {

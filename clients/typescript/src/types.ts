@@ -25,7 +25,7 @@ export interface Delivery {
 /** The message with this ID is fsynced on a majority. docs/named-producers.md explains each status. */
 export interface Receipt {
   id: string;
-  status: "stored" | "duplicate" | "presumed-duplicate";
+  status: "stored" | "duplicate";
 }
 
 /** `code` is the name of a gRPC status, such as NOT_FOUND. braid.proto explains each. */
@@ -57,6 +57,14 @@ export class SendError extends BraidError {
 /** The send's number was skipped, or was used for another message. */
 export class NumberConflictError extends SendError {
   override name = "NumberConflictError";
+}
+
+/**
+ * The name has passed the send's number, and the cluster cannot prove that its message is stored. No replay will store
+ * it. It is thrown only with `replaying`, and the producer goes on.
+ */
+export class UnprovedError extends SendError {
+  override name = "UnprovedError";
 }
 
 /**

@@ -18,6 +18,7 @@ import {
   PoisonMessageError,
   Producer,
   SendError,
+  UnprovedError,
   Worker,
 } from "braid-client";
 
@@ -86,6 +87,18 @@ test("a replay stores nothing twice, and any failure stops a named producer", as
   assert.throws(() => careless.send(2 ** 61, PAYMENT), TypeError);
   await assert.rejects(careless.send(2n ** 62n, PAYMENT), SendError);
   await assert.rejects(careless.close(), SendError);
+});
+
+test("an unproved row is reported, and the replay goes on", async () => {
+  const producer = new NamedProducer(CLUSTER, "trimmed", "typescript", { replaying: true, bufferBytes: 1 });
+  const [skipped, next] = [producer.send(2, PAYMENT), producer.send(4, PAYMENT)];
+  await producer.drain();
+  await assert.rejects(skipped, UnprovedError);
+  assert.equal((await next).status, "stored");
+  await assert.rejects(producer.flush(), UnprovedError);
+  const last = producer.send(5, PAYMENT);
+  await assert.rejects(producer.close(), UnprovedError);
+  assert.equal((await last).status, "stored");
 });
 
 test("broken connections lose, repeat and reorder nothing", async () => {

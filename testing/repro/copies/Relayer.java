@@ -17,13 +17,7 @@ import java.util.concurrent.CompletionException;
  */
 public class Relayer {
   public static void main(String[] args) throws Exception {
-    ProducerOptions options = ProducerOptions.DEFAULT;
-    try {
-      var setter = ProducerOptions.class.getMethod("withReplaying", boolean.class);
-      options = (ProducerOptions) setter.invoke(options, args.length > 3);
-    } catch (NoSuchMethodException e) {
-      // Release a5a6928b has no such option, and always behaves as if it were set.
-    }
+    ProducerOptions options = ProducerOptions.DEFAULT.withReplaying(args.length > 3);
     int row = Integer.parseInt(args[1]);
     int oldest = row;
     List<CompletableFuture<NamedProducer.Receipt>> receipts = new ArrayList<>();

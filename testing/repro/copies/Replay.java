@@ -4,6 +4,7 @@ import dev.braid.client.ProducerOptions;
 import dev.braid.protocol.model.Message;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Sends rows one by one under one name, and counts the answers. Arguments: SEEDS FROM TO */
@@ -12,10 +13,12 @@ public class Replay {
     Map<String, Integer> answers = new TreeMap<>();
     int row = Integer.parseInt(args[1]);
     try (Braid braid = Braid.connect(args[0]);
-        NamedProducer producer = braid.namedProducer("payments", "outbox", replaying())) {
+        NamedProducer producer =
+            braid.namedProducer(
+                "payments", "outbox", ProducerOptions.DEFAULT.withReplaying(true))) {
       for (; row < Integer.parseInt(args[2]); row++) {
         var message = Message.of("m" + row % 20, "o" + row % 100, ("row-" + row).getBytes());
-        answers.merge(producer.send(row, message).join().status().name(), 1, Integer::sum);
+        answers.merge(answer(producer.send(row, message)), 1, Integer::sum);
       }
       System.out.println(answers);
     } catch (CompletionException e) {
@@ -23,13 +26,15 @@ public class Replay {
     }
   }
 
-  /** Release a5a6928b has no such option, and always behaves as if it were set. */
-  private static ProducerOptions replaying() {
+  /** By its name, so that this compiles with the last release too. */
+  private static String answer(CompletableFuture<NamedProducer.Receipt> sent) {
     try {
-      var setter = ProducerOptions.class.getMethod("withReplaying", boolean.class);
-      return (ProducerOptions) setter.invoke(ProducerOptions.DEFAULT, true);
-    } catch (ReflectiveOperationException e) {
-      return ProducerOptions.DEFAULT;
+      return sent.join().status().name();
+    } catch (CompletionException e) {
+      if (e.getCause().getClass().getSimpleName().equals("UnprovedException")) {
+        return "UNPROVED";
+      }
+      throw e;
     }
   }
 }

@@ -4,12 +4,7 @@ import dev.braid.protocol.model.*;
 /** Sends rows of one order under one name. Arguments: SEEDS TOPIC REPLAYING NUMBER... */
 public class Rows {
   public static void main(String[] a) throws Exception {
-    ProducerOptions options = ProducerOptions.DEFAULT;
-    for (var method : ProducerOptions.class.getMethods()) { // a5a6928b has no such option.
-      if (method.getName().equals("withReplaying")) {
-        options = (ProducerOptions) method.invoke(options, Boolean.parseBoolean(a[2]));
-      }
-    }
+    ProducerOptions options = ProducerOptions.DEFAULT.withReplaying(Boolean.parseBoolean(a[2]));
     try (Braid braid = Braid.connect(a[0]);
         NamedProducer producer = braid.namedProducer(a[1], "outbox", options)) {
       for (int i = 3; i < a.length; i++) {

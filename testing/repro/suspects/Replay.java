@@ -8,12 +8,7 @@ import java.nio.charset.StandardCharsets;
 /** Sends an outbox's rows from FIRST to LAST. Arguments: SEEDS FIRST LAST [replaying]. */
 public class Replay {
   public static void main(String[] args) throws Exception {
-    ProducerOptions options = ProducerOptions.DEFAULT;
-    for (var method : ProducerOptions.class.getMethods()) { // Older releases lack the option.
-      if (args.length > 3 && method.getName().equals("withReplaying")) {
-        options = (ProducerOptions) method.invoke(options, true);
-      }
-    }
+    ProducerOptions options = ProducerOptions.DEFAULT.withReplaying(args.length > 3);
     try (Braid braid = Braid.connect(args[0]);
         NamedProducer producer = braid.namedProducer("payments", "outbox", options)) {
       for (long n = Long.parseLong(args[1]); n <= Long.parseLong(args[2]); n++) {

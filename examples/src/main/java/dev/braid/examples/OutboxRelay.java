@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.braid.client.Braid;
 import dev.braid.client.NamedProducer;
+import dev.braid.client.ProducerOptions;
+import dev.braid.client.UnprovedException;
 import dev.braid.protocol.model.Message;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -13,11 +15,13 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Publishes a PostgreSQL outbox table. A service inserts a row in the same transaction as its own
  * change, and this sends the row exactly once, in order. Kill it at any moment, and run as many
- * copies as you like. It exits at any failure, for its supervisor to restart it.
+ * copies as you like. It exits at any failure, for its supervisor to restart it. A row that the
+ * cluster cannot prove to be stored is moved to {@code outbox_unproved}, for someone to check.
  */
 public final class OutboxRelay {
   private static final int BATCH_ROWS = 2_000;
@@ -74,6 +78,7 @@ public final class OutboxRelay {
           ALTER TABLE outbox ENABLE ALWAYS TRIGGER outbox_number;
         END IF;
       END $once$;
+      CREATE TABLE IF NOT EXISTS outbox_unproved (LIKE outbox, PRIMARY KEY (timeline, number));
       """
           .replace(":timeline", TIMELINE);
 
@@ -110,6 +115,13 @@ public final class OutboxRelay {
       FROM outbox, counted WHERE number > ? AND number <= ? ORDER BY 1 LIMIT ?
       """;
 
+  private static final String SET_ASIDE =
+      """
+      INSERT INTO outbox_unproved (id, number, merchant, order_id, event, timeline)
+      SELECT id, number, merchant, order_id, event, timeline FROM outbox WHERE number = ANY (?)
+      ON CONFLICT DO NOTHING
+      """;
+
   /** Under a lock, or two copies could deadlock. */
   private static final String DELETE =
       "SELECT pg_advisory_xact_lock(1); DELETE FROM outbox WHERE number <= ?";
@@ -138,24 +150,49 @@ public final class OutboxRelay {
   }
 
   /**
-   * Rows are deleted only once they are confirmed, so a restart begins with the oldest in doubt.
+   * Rows are deleted only once they are confirmed or set aside, so a restart begins with the oldest
+   * in doubt.
    */
   private static void publish(Connection database, Braid braid)
       throws SQLException, InterruptedException {
     database.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
     for (List<Row> rows = awaitRows(database, 0); ; ) {
       String name = rows.get(0).name();
-      try (NamedProducer producer = braid.namedProducer("payments", name);
+      ProducerOptions options = ProducerOptions.DEFAULT.withReplaying(true);
+      try (NamedProducer producer = braid.namedProducer("payments", name, options);
           PreparedStatement delete = database.prepareStatement(DELETE)) {
         while (rows.get(0).name().equals(name)) {
-          for (Row row : rows) {
-            var unused = producer.send(row.number(), row.message());
-          }
-          producer.flush(); // Throws unless every row is proved to be stored.
+          setAside(database, send(producer, rows));
           delete.setLong(1, rows.get(rows.size() - 1).number());
           delete.execute();
           rows = awaitRows(database, rows.get(rows.size() - 1).number());
         }
+      }
+    }
+  }
+
+  /** Returns the numbers that are unproved. Throws unless every other row is stored. */
+  private static List<Long> send(NamedProducer producer, List<Row> rows) {
+    List<CompletableFuture<?>> answers = new ArrayList<>();
+    rows.forEach(row -> answers.add(producer.send(row.number(), row.message())));
+    List<Long> unproved = new ArrayList<>();
+    try {
+      producer.flush();
+    } catch (UnprovedException e) {
+      for (int i = 0; i < rows.size(); i++) {
+        if (answers.get(i).isCompletedExceptionally()) {
+          unproved.add(rows.get(i).number());
+        }
+      }
+    }
+    return unproved;
+  }
+
+  private static void setAside(Connection database, List<Long> numbers) throws SQLException {
+    if (!numbers.isEmpty()) {
+      try (PreparedStatement insert = database.prepareStatement(SET_ASIDE)) {
+        insert.setArray(1, database.createArrayOf("bigint", numbers.toArray()));
+        System.err.println(insert.executeUpdate() + " rows are set aside in outbox_unproved");
       }
     }
   }

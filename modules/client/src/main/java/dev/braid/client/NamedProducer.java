@@ -31,8 +31,9 @@ import java.util.concurrent.CompletableFuture;
  * stored. Otherwise it fails with a {@link NumberConflictException}; or as unknown, if retention
  * has dropped the place where it would be.
  *
- * <p>The first send that fails stops the producer: start another, and replay. A message is
- * recognised for 7 days. Confirmations arrive in order only for each sub-key.
+ * <p>The first send that fails stops the producer: start another, and replay. The one exception is
+ * an {@link UnprovedException}. A message is recognised for 7 days. Confirmations arrive in order
+ * only for each sub-key.
  */
 public interface NamedProducer extends AutoCloseable {
   /** How a number came to be confirmed. */
@@ -40,12 +41,7 @@ public interface NamedProducer extends AutoCloseable {
     /** This send stored the message. */
     STORED,
     /** The same message was stored before: by another copy, or by a retry of this one's. */
-    DUPLICATE,
-    /**
-     * The producer has passed this number before, so under the two rules the message is stored.
-     * Retention has dropped the proof. It is given only with {@link ProducerOptions#replaying}.
-     */
-    PRESUMED_DUPLICATE
+    DUPLICATE
   }
 
   /**
@@ -76,6 +72,7 @@ public interface NamedProducer extends AutoCloseable {
   /**
    * Waits until every earlier send is confirmed.
    *
+   * @throws UnprovedException if any send has ever failed with one, and none has failed otherwise
    * @throws SendException if any send has failed or thrown
    */
   void flush();

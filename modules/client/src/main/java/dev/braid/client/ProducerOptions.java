@@ -10,9 +10,9 @@ import java.time.Duration;
  * @param maxBlock how long {@link Producer#send} waits for room in that buffer
  * @param directConnections the most that it holds; in a cluster with more nodes, those relay to the
  *     rest
- * @param replaying whether a named producer's caller vouches for its numbering. A number that the
- *     name has passed is then confirmed though retention has dropped the proof. Turn it on only to
- *     replay rows that are older than the topic's retention
+ * @param replaying whether a named producer goes on past a message that the cluster cannot prove to
+ *     be stored, under a number that the name has passed. That send fails with an {@link
+ *     UnprovedException}, and so does every later flush
  */
 public record ProducerOptions(
     Duration deadline,

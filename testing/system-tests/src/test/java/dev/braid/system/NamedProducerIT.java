@@ -11,10 +11,12 @@ import dev.braid.client.NamedProducer.Receipt;
 import dev.braid.client.NumberConflictException;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.SendException;
+import dev.braid.client.UnprovedException;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.security.Authority;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,37 @@ class NamedProducerIT {
     assertThatThrownBy(() -> cluster.braid.namedProducer("missing", "outbox"))
         .isInstanceOf(BraidException.class)
         .hasMessageContaining("no topic missing");
+  }
+
+  @Test
+  void aReplayGoesOnPastAnUnprovedRowButNoFlushSucceeds() {
+    cluster.start(1, Map.of());
+    cluster.admin.createTopic(TOPIC, 1, TopicSettings.DEFAULT.withRetention(Duration.ofSeconds(1)));
+    sendOnce(cluster.braid, 1, "paid");
+    sendOnce(cluster.braid, 3, "paid");
+    cluster.admin.splitLane(cluster.admin.cluster().lanes().getFirst().id(), 2);
+    awaitExpiry(cluster);
+
+    var options = ProducerOptions.DEFAULT.withReplaying(true);
+    try (NamedProducer producer = cluster.braid.namedProducer(TOPIC, "outbox", options)) {
+      var skipped = producer.send(2, message("paid"));
+      var next = producer.send(4, message("paid"));
+      assertThatThrownBy(producer::flush).isInstanceOf(UnprovedException.class);
+      assertThatThrownBy(skipped::join).hasCauseInstanceOf(UnprovedException.class);
+      assertThat(next.join().isDuplicate()).isFalse();
+      assertThat(producer.send(5, message("paid")).join().isDuplicate()).isFalse();
+      assertThatThrownBy(producer::flush).isInstanceOf(UnprovedException.class);
+      assertThatThrownBy(() -> producer.send(5, message("paid"))).hasMessageContaining("not rise");
+      assertThatThrownBy(producer::flush).isExactlyInstanceOf(SendException.class);
+    }
+  }
+
+  static void awaitExpiry(TestCluster cluster) {
+    Wait.until(
+        () ->
+            assertThat(cluster.admin.cluster().lanes())
+                .allMatch(
+                    it -> cluster.admin.readLane(it.id(), it.range(), 0).deliveries().isEmpty()));
   }
 
   /** One that was overtaken would be taken for a duplicate. */

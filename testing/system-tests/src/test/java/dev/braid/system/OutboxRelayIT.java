@@ -17,6 +17,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +157,24 @@ class OutboxRelayIT {
     execute(INSERT.formatted(2, 2));
     relayAll();
     assertThat(stored()).containsExactly("0 paid", "1 paid", "2 paid");
+  }
+
+  @Test
+  void aRowThatCannotBeProvedIsSetAsideAndTheRelayGoesOn() throws IOException, SQLException {
+    startWithTables();
+    execute(INSERT.formatted(0, 2));
+    execute("CREATE TABLE undeleted AS TABLE outbox");
+    relayAll();
+    cluster.admin.splitLane(awaitOpenLanes(1).getFirst(), 2);
+    cluster.admin.alterTopic(TOPIC, TopicSettings.DEFAULT.withRetention(Duration.ofSeconds(1)));
+    NamedProducerIT.awaitExpiry(cluster);
+    execute("INSERT INTO outbox TABLE undeleted");
+    execute(INSERT.formatted(3, 3));
+    relayAll();
+
+    // The watermarks themselves prove a name's first and last rows.
+    assertThat(query("SELECT count(*) FROM outbox_unproved")).isOne();
+    assertThat(query("SELECT count(*) FROM outbox_unproved WHERE event = '1 paid'")).isOne();
   }
 
   private void failOver() throws IOException, SQLException {

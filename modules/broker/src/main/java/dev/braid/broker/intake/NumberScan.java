@@ -7,7 +7,6 @@ import dev.braid.protocol.model.Records;
 import dev.braid.protocol.wire.Operation.ReadLane;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 
 /**
  * Collects one named producer's records from one lane, from its end backwards, in windows that
@@ -22,9 +21,6 @@ final class NumberScan {
   final Range range;
   private final long producer;
   private final NavigableMap<Long, Long> fingerprints = new TreeMap<>();
-
-  /** Null if any lower number suggests a skip. */
-  private final LowerNumbers lower;
 
   /** The lowest number in the windows that it has finished. */
   private long lowestPassed = Long.MAX_VALUE;
@@ -43,8 +39,7 @@ final class NumberScan {
 
   private boolean hasEnded;
 
-  NumberScan(long lane, Range range, long producer, LowerNumbers lower) {
-    this.lower = lower;
+  NumberScan(long lane, Range range, long producer) {
     this.lane = lane;
     this.range = range;
     this.producer = producer;
@@ -54,38 +49,28 @@ final class NumberScan {
     return !hasEnded && (!rises || number <= lowestPassed);
   }
 
-  boolean suggestsSkipOf(long number, long position) {
-    return lowestPassed < number && (lower == null || lower.hasBelow(number, position));
-  }
-
   boolean hasDropped(long number) {
     return number > keptUpTo;
   }
 
-  Comparison compare(long number, long position, long fingerprint, boolean rises) {
+  Comparison compare(long number, long fingerprint, boolean rises) {
     Long stored = fingerprints.get(number);
     if (stored != null) {
       return stored == fingerprint ? Comparison.SAME : Comparison.DIFFERENT;
-    } else if (hasEnded && !isCutShort) {
-      return Comparison.ABSENT;
-    } else if (suggestsSkipOf(number, position)) {
-      return rises ? Comparison.ABSENT : Comparison.UNLIKELY;
     }
-    return Comparison.UNKNOWN;
+    boolean isAbsent = (hasEnded && !isCutShort) || (rises && lowestPassed < number);
+    return isAbsent ? Comparison.ABSENT : Comparison.UNKNOWN;
   }
 
   ReadLane nextRead() {
     return new ReadLane(lane, range, offset);
   }
 
-  /** Keeps no number below {@code lowestWanted}, and only those positions that it has room for. */
-  void onPage(Page page, long lowestWanted, LongPredicate hasRoomFor) {
+  /** Keeps no number below {@code lowestWanted}. */
+  void onPage(Page page, long lowestWanted) {
     if (page.from() > offset) {
       isCutShort = true;
       lowestSeen = lowestPassed; // Retention may have overtaken it in the middle of a window.
-      if (lower != null && offset > start) {
-        lower.clear();
-      }
     }
     for (Page.Reader items = new Page.Reader(page); items.hasNext(); ) {
       Page.Item item = items.nextItem();
@@ -93,10 +78,6 @@ final class NumberScan {
       if (Records.producer(record, 0) == producer) {
         long number = Records.counter(record, 0, record.length);
         lowestSeen = Math.min(lowestSeen, number);
-        if (lower != null) {
-          long position = Records.position(record, 0, record.length);
-          lower.note(number, position, item.logTimeMillis(), hasRoomFor.test(position));
-        }
         if (lowestWanted <= number && number <= keptUpTo) {
           fingerprints.put(number, Records.id(record, 0, record.length).fingerprint());
         }
@@ -124,10 +105,6 @@ final class NumberScan {
 
   int size() {
     return fingerprints.size();
-  }
-
-  int positions() {
-    return lower == null ? 0 : lower.positions();
   }
 
   /** A replay needs its lowest numbers first. */

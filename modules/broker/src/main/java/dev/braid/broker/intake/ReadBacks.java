@@ -40,9 +40,6 @@ final class ReadBacks {
   /** Of all searches together. Each takes about 90 bytes. */
   private static final int MOST_NUMBERS = 1 << 16;
 
-  /** The same, of {@link LowerNumbers}. Beyond it, a search notes only those that it reads for. */
-  private static final int MOST_POSITIONS = 1 << 14;
-
   private static final int MOST_SCANS = 1 << 13;
 
   /** A search that nobody has asked for so long is dropped. It outlasts a gRPC client's retries. */
@@ -62,7 +59,6 @@ final class ReadBacks {
   private final SequencedSet<Search> turns = new LinkedHashSet<>();
   private int reads;
   private int numbers;
-  private int positions;
   private int scanCount;
 
   ReadBacks(LeaderContext context, BiConsumer<ReadLane, Consumer<Result>> reader) {
@@ -117,7 +113,6 @@ final class ReadBacks {
     byKey.remove(search.key, List.of());
     scanCount -= search.scans.size();
     search.scans.forEach(scan -> numbers -= scan.size());
-    search.scans.forEach(scan -> positions -= scan.positions());
   }
 
   private void readMore() {
@@ -150,7 +145,6 @@ final class ReadBacks {
     /** They take turns, the youngest lane first. */
     final ArrayDeque<NumberScan> scans = new ArrayDeque<>();
 
-    final Map<Long, LaneInfo> lanes = new TreeMap<>();
     final boolean hasEveryAncestor;
     final boolean beganElsewhere;
     final boolean isInferred;
@@ -171,6 +165,7 @@ final class ReadBacks {
       this.isInferred = context.lanes().namedProducers().isInferred(first);
       this.wasCovered = context.lanes().namedProducers().coverage(lane.topic(), key.producer);
       Lineage lineage = context.metadata().lineage();
+      Map<Long, LaneInfo> lanes = new TreeMap<>();
       Stream.concat(lineage.lanes().stream(), context.lanes().all().stream().map(Lane::info))
           .filter(it -> it.topic() == lane.topic() && it.range().overlaps(lane.range()))
           .forEach(it -> lanes.put(it.id(), it));
@@ -178,22 +173,11 @@ final class ReadBacks {
           lanes.values().stream()
               .flatMap(it -> it.parents().stream())
               .allMatch(it -> lineage.hasLane(it) || context.lanes().get(it) != null);
-      // Under a mark that may be false, any lower number must keep a row from being presumed.
-      boolean isVouchedFor = context.lanes().namedProducers().isVouchedFor(first);
       for (LaneInfo each : lanes.values().stream().sorted(LaneInfo.PARENTS_FIRST).toList()) {
         long start = Math.max(each.range().start(), lane.range().start());
         long end = Math.min(each.range().end(), lane.range().end());
-        LowerNumbers lower = isVouchedFor ? new LowerNumbers(copiedMillisOf(each)) : null;
-        scans.addFirst(new NumberScan(each.id(), new Range(start, end), key.producer, lower));
+        scans.addFirst(new NumberScan(each.id(), new Range(start, end), key.producer));
       }
-    }
-
-    /** Only a lane's own log knows, and format 4 kept no such time. */
-    long copiedMillisOf(LaneInfo info) {
-      Lane lane = context.lanes().get(info.id());
-      return lane != null && context.metadata().lastChanges().creationOf(info.topic()).isPresent()
-          ? lane.copiedMillis()
-          : LowerNumbers.UNDATED;
     }
 
     boolean serves(Append append) {
@@ -207,25 +191,12 @@ final class ReadBacks {
       return scans.stream().filter(it -> it.range.contains(place));
     }
 
-    /**
-     * What each lane says of a record, and what may have come before them all. Numbers rise, so it
-     * is unlikely to have been dropped from the ancestors of a lane that has a lower one.
-     */
+    /** What each lane says of a record, and what may have come before them all. */
     Set<Comparison> findings(Append append, boolean rises) {
       long asked = append.counter();
       long fingerprint = Records.id(append.bytes(), append.recordAt(), append.length).fingerprint();
-      int lowerEpoch =
-          scansOf(append.position)
-              .filter(it -> it.suggestsSkipOf(asked, append.position))
-              .mapToInt(it -> lanes.get(it.lane).epoch())
-              .max()
-              .orElse(-1);
-      Set<Comparison> found = EnumSet.of(beforeTheLanes(append, lowerEpoch >= 0));
-      for (NumberScan scan : scansOf(append.position).toList()) {
-        Comparison its = scan.compare(asked, append.position, fingerprint, rises);
-        boolean isTooOld = its == Comparison.UNKNOWN && lanes.get(scan.lane).epoch() < lowerEpoch;
-        found.add(isTooOld ? Comparison.UNLIKELY : its);
-      }
+      Set<Comparison> found = EnumSet.of(beforeTheLanes(append));
+      scansOf(append.position).forEach(it -> found.add(it.compare(asked, fingerprint, rises)));
       return found;
     }
 
@@ -234,13 +205,13 @@ final class ReadBacks {
      * inferred mark may pass one that never came, if a copy of a copy stopped between interleaved
      * records.
      */
-    Comparison beforeTheLanes(Append append, boolean hasLower) {
+    Comparison beforeTheLanes(Append append) {
       if (hasEveryAncestor
           && (!beganElsewhere
               || (isInferred && context.lanes().namedProducers().wasSkippedHere(append)))) {
         return Comparison.ABSENT;
       }
-      return hasLower ? Comparison.UNLIKELY : Comparison.UNKNOWN;
+      return Comparison.UNKNOWN;
     }
 
     Optional<Comparison> compare(Append append, boolean rises) {
@@ -253,11 +224,7 @@ final class ReadBacks {
               || scansOf(append.position).noneMatch(it -> it.mustReadFor(asked, rises));
       if (hasAnswered) {
         return Stream.of(
-                Comparison.SAME,
-                Comparison.DIFFERENT,
-                Comparison.UNKNOWN,
-                Comparison.UNLIKELY,
-                Comparison.ABSENT)
+                Comparison.SAME, Comparison.DIFFERENT, Comparison.UNKNOWN, Comparison.ABSENT)
             .filter(found::contains)
             .findFirst();
       }
@@ -288,11 +255,8 @@ final class ReadBacks {
       isReading = false;
       if (searches.contains(this) && result instanceof Result.Messages(Page page)) {
         numbers -= scan.size();
-        positions -= scan.positions();
-        scan.onPage(
-            page, lowest, it -> it == position || positions + scan.positions() < MOST_POSITIONS);
+        scan.onPage(page, lowest);
         numbers += scan.size();
-        positions += scan.positions();
         turns.add(this);
         makeRoom();
       } else if (searches.contains(this)

@@ -6,8 +6,6 @@ public enum Comparison {
   DIFFERENT,
   /** The producer has passed that number, and the record is not stored. */
   ABSENT,
-  /** It is not among the retained records, though a lower number is. */
-  UNLIKELY,
   /** Too little is remembered to tell. */
   UNKNOWN;
 

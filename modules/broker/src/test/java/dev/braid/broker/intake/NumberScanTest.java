@@ -16,14 +16,14 @@ class NumberScanTest {
 
   @Test
   void aRowThatRetentionDropsInTheMiddleOfAWindowIsNotSuspected() {
-    NumberScan scan = new NumberScan(LANE, Range.ALL, PRODUCER, null);
-    scan.onPage(new Page(LANE, 100, 100, new byte[0]), 0, _ -> true);
+    NumberScan scan = new NumberScan(LANE, Range.ALL, PRODUCER);
+    scan.onPage(new Page(LANE, 100, 100, new byte[0]), 0);
     byte[] record = Records.encodeNumbered(PRODUCER, 1, Message.of("shop", "order", new byte[0]));
     ByteWriter first = new ByteWriter(64).varint(0).varint(0).varint(record.length);
-    scan.onPage(new Page(LANE, 0, 1, first.raw(record, 0, record.length).finish()), 0, _ -> true);
-    scan.onPage(new Page(LANE, 60, 100, new byte[0]), 0, _ -> true);
+    scan.onPage(new Page(LANE, 0, 1, first.raw(record, 0, record.length).finish()), 0);
+    scan.onPage(new Page(LANE, 60, 100, new byte[0]), 0);
 
     assertThat(scan.mustReadFor(50, false)).isFalse();
-    assertThat(scan.compare(50, 0, 0, false)).isEqualTo(Comparison.UNKNOWN);
+    assertThat(scan.compare(50, 0, false)).isEqualTo(Comparison.UNKNOWN);
   }
 }

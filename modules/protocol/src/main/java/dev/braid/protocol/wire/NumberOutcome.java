@@ -5,6 +5,10 @@ public enum NumberOutcome {
   STORED,
   /** A record with this number and this digest was stored before. */
   DUPLICATE,
-  /** The producer has passed this number before, and the digest is no longer known. */
-  PRESUMED_DUPLICATE
+  /**
+   * The name has passed this number, and nothing shows that this record is stored. It confirms
+   * nothing. Only a gateway's session is acknowledged so: any other name is refused, as {@code
+   * EXPIRED}, which no client takes for a receipt.
+   */
+  UNPROVED
 }

@@ -12,7 +12,10 @@ public record Problem(Code code, String message) {
     /** Worth trying again. */
     UNAVAILABLE,
     DENIED,
-    /** The command's ticket is too old, or was issued by another cluster or process. */
+    /**
+     * The command's ticket is too old, or was issued by another cluster or process. Of a named
+     * producer's append: its number has been passed, and nothing shows that it is stored.
+     */
     EXPIRED,
     /** Retention has dropped messages that the group had not read. It must be sought. */
     OVERTAKEN

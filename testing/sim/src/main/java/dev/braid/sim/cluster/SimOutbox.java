@@ -189,12 +189,13 @@ public final class SimOutbox {
       }
 
       @Override
-      protected boolean takesPresumption() {
+      protected boolean takesUnproved() {
         return isReplaying;
       }
 
       @Override
       protected void onSaved(NumberOutcome outcome) {
+        // The history requires that even an unproved row was stored, since no rule was broken.
         if (!row.isSaved()) {
           history.onAnswer(row, Answer.SAVED);
         }

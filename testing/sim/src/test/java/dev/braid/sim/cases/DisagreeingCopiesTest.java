@@ -131,7 +131,7 @@ class DisagreeingCopiesTest {
     assertThat(copy().sendRows(5, 6)).containsExactly(SendException.Outcome.UNKNOWN);
     NamedCopy replay = copy();
     replay.isReplaying = true;
-    assertThat(replay.sendRows(0, 19)).containsOnly(NumberOutcome.PRESUMED_DUPLICATE);
+    assertThat(replay.sendRows(0, 19)).containsOnly(NumberOutcome.UNPROVED);
   }
 
   /** So no log can know whether another has had a number: see number-reused-across-logs. */

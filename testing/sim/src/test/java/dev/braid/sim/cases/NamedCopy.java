@@ -87,7 +87,7 @@ final class NamedCopy {
       NumberedSend send =
           new NumberedSend(id, number, rows.apply(number), host.loop().nanos() + deadlineNanos) {
             @Override
-            protected boolean takesPresumption() {
+            protected boolean takesUnproved() {
               return isReplaying;
             }
 

@@ -2,15 +2,14 @@ package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.SECOND;
 import static dev.braid.protocol.wire.NumberOutcome.DUPLICATE;
-import static dev.braid.protocol.wire.NumberOutcome.PRESUMED_DUPLICATE;
 import static dev.braid.protocol.wire.NumberOutcome.STORED;
+import static dev.braid.protocol.wire.NumberOutcome.UNPROVED;
 import static dev.braid.sim.cases.NamedCopy.message;
 import static dev.braid.sim.cases.NamedCopy.range;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.SendException;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.LaneInfo;
@@ -24,8 +23,10 @@ import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,26 +65,25 @@ class ProvedDuplicatesTest {
     }
   }
 
-  @Test
-  @KnownBug(value = "number-reused-across-logs", failure = "STORED")
-  void aNumberThatIsReusedInAnotherLogIsAConflict() {
+  /** A log cannot know that another has had the number. Each answer is true all the same. */
+  @ParameterizedTest(name = "by copies that run together: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNumberThatIsReusedForAnotherKeyIsStoredOrRefusedAsItsAnswerSays(boolean together) {
     createTopic(60, BY_HAND);
-    copy("outbox").sendRows(0, 1);
-    for (long key : range(1, 10)) {
-      assertThat(copy("outbox").send(0, 1, _ -> Message.of("shop" + key, "order", new byte[1])))
-          .containsExactly(CONFLICT);
-    }
-  }
-
-  @Test
-  @KnownBug(value = "number-reused-across-logs", failure = "messages under number 0")
-  void aNumberThatTwoCopiesUseAtOnceIsStoredOnce() {
-    createTopic(60, BY_HAND);
+    Map<String, Map<Long, Object>> answers = new TreeMap<>();
     for (NamedCopy each : Stream.generate(() -> copy("outbox")).limit(10).toList()) {
-      each.begin(0, 1, _ -> Message.of("shop-" + each.machine, "order", new byte[1]));
+      String key = "shop-" + answers.size();
+      answers.put(key, each.begin(0, 1, _ -> Message.of(key, "order", new byte[1])));
+      cluster.world().runFor(together ? 0 : SECOND);
     }
     cluster.world().runFor(5 * SECOND);
-    assertThat(stored().size()).as("messages under number 0").isOne();
+
+    assertThat(answers.values()).map(it -> it.get(0L)).isSubsetOf(STORED, CONFLICT);
+    answers.values().removeIf(it -> it.get(0L) == CONFLICT);
+    assertThat(stored()).map(Delivery::id).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+    assertThat(stored())
+        .map(it -> it.message().key())
+        .containsExactlyInAnyOrderElementsOf(answers.keySet());
   }
 
   @Test
@@ -117,7 +117,7 @@ class ProvedDuplicatesTest {
     NamedCopy replaying = copy("outbox");
     replaying.isReplaying = true;
     assertThat(replaying.sendRows(97, 102))
-        .containsExactly(PRESUMED_DUPLICATE, PRESUMED_DUPLICATE, DUPLICATE, STORED, STORED);
+        .containsExactly(UNPROVED, UNPROVED, DUPLICATE, STORED, STORED);
   }
 
   /** A mirror or a restore stores one source lane's rows ahead of another's, with no watermarks. */
@@ -152,7 +152,7 @@ class ProvedDuplicatesTest {
   }
 
   @Test
-  void aSkippedRowIsNeverPresumedThoughItsLaneHasBeenTrimmed() {
+  void aSkippedRowIsNeverConfirmedThoughItsLaneHasBeenTrimmed() {
     LaneInfo lane = createTopic(1, BRIEF);
     copy("earlier").sendRows(0, 10);
     cluster.world().runFor(120 * SECOND);
@@ -164,13 +164,13 @@ class ProvedDuplicatesTest {
     admin.move(lane.id(), lane.log() % 3 + 1);
     NamedCopy late = copy("outbox");
     late.isReplaying = true;
-    assertThat(late.sendRows(50, 51)).containsExactly(UNKNOWN);
+    assertThat(late.sendRows(50, 51)).containsExactly(UNPROVED);
   }
 
   /** After 40 s the ancestor has been trimmed, and after 600 s retired. */
   @ParameterizedTest(name = "after {0} s")
   @ValueSource(ints = {40, 600})
-  void aSkippedRowIsNeverPresumedThoughAnAncestorHasExpired(int seconds) {
+  void aSkippedRowIsNeverConfirmedThoughAnAncestorHasExpired(int seconds) {
     LaneInfo root = createTopic(1, BRIEF);
     copy("earlier").sendRows(0, 10);
     LaneInfo child = admin.move(root.id(), root.log() % 3 + 1);
@@ -180,7 +180,7 @@ class ProvedDuplicatesTest {
 
     NamedCopy late = copy("outbox");
     late.isReplaying = true;
-    assertThat(late.sendRows(50, 51)).containsExactly(UNKNOWN);
+    assertThat(late.sendRows(50, 51)).containsExactly(UNPROVED);
   }
 
   @Test

@@ -2,15 +2,14 @@ package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.SECOND;
 import static dev.braid.protocol.wire.NumberOutcome.DUPLICATE;
-import static dev.braid.protocol.wire.NumberOutcome.PRESUMED_DUPLICATE;
 import static dev.braid.protocol.wire.NumberOutcome.STORED;
+import static dev.braid.protocol.wire.NumberOutcome.UNPROVED;
 import static dev.braid.sim.cases.NamedCopy.message;
 import static dev.braid.sim.cases.NamedCopy.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.SendException;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.Identities;
@@ -37,15 +36,14 @@ class SkippedRowsTest {
   private static final String STANDBY = TopicRole.STANDBY.nameOf(TOPIC, 1);
   private static final TopicSettings BRIEF =
       new TopicSettings(10_000, TopicSettings.UNLIMITED, false, TopicSettings.UNLIMITED, 64 << 20);
-  private static final SendException.Outcome UNKNOWN = SendException.Outcome.UNKNOWN;
   private static final SendException.Outcome CONFLICT = SendException.Outcome.NOT_WRITTEN;
 
   private SimCluster cluster;
   private SimAdmin admin;
 
+  /** Format 4 kept no trace of a forgotten name, so there the row may have expired. */
   @ParameterizedTest(name = "in format {0}")
   @ValueSource(ints = {4, 5})
-  @KnownBug(value = "skip-is-unknown-where-names-were-dropped", failure = "UNKNOWN", cases = "4")
   void aSkippedRowIsAConflictThoughOtherMessagesHaveExpired(int format) {
     start(format);
     create(TOPIC);
@@ -53,7 +51,23 @@ class SkippedRowsTest {
     send(1, 10);
     send(11, 21);
 
-    assertThat(send(10, 11)).containsExactly(CONFLICT);
+    assertThat(send(10, 11)).containsExactly(format == 4 ? UNPROVED : CONFLICT);
+  }
+
+  /** Row 0 is below the first that the log knows of, but nothing is left to search. */
+  @Test
+  void aRowIsNeverCalledSkippedOnceItsParentsAreRetired() {
+    start(4);
+    LaneInfo root = create(TOPIC);
+    send(1, 10);
+    admin.move(root.id(), root.log() % 3 + 1);
+    cluster.world().runFor(600 * SECOND);
+    assertThat(admin.view().lanes()).hasSize(1);
+    NamedCopy copy = new NamedCopy(cluster, "", TOPIC, "outbox");
+
+    assertThat(copy.send(0, 1, it -> message("order", "" + it)))
+        .containsExactly(SendException.Outcome.UNKNOWN);
+    assertThat(copy.complaint).contains("cannot prove").doesNotContain("skipped");
   }
 
   @Test
@@ -68,7 +82,7 @@ class SkippedRowsTest {
     cluster.world().runFor(600 * SECOND);
 
     assertThat(send(10, 11)).containsExactly(CONFLICT);
-    assertThat(send(3, 4)).containsExactly(PRESUMED_DUPLICATE);
+    assertThat(send(3, 4)).containsExactly(UNPROVED);
   }
 
   /** Row 10 may have been stored at the source, and have expired there with all its name's rows. */
@@ -86,11 +100,11 @@ class SkippedRowsTest {
     send(9, 10);
     send(11, 21);
 
-    assertThat(send(10, 11)).containsExactly(UNKNOWN);
+    assertThat(send(10, 11)).containsExactly(UNPROVED);
   }
 
   @Test
-  void aSkippedRowIsNotPresumedAfterAPlannedSwitch() {
+  void aSkippedRowIsNotConfirmedAfterAPlannedSwitch() {
     start(5);
     LaneInfo east = create(TOPIC);
     send(9, 10);
@@ -115,8 +129,8 @@ class SkippedRowsTest {
     admin.call(
         new Operation.SetRole(STANDBY, west.topic(), TopicRole.PRIMARY, 0), Result.Done.class);
 
-    assertThat(send(10, 11)).containsExactly(UNKNOWN);
-    assertThat(send(8, 9)).containsExactly(PRESUMED_DUPLICATE);
+    assertThat(send(10, 11)).containsExactly(UNPROVED);
+    assertThat(send(8, 9)).containsExactly(UNPROVED);
   }
 
   /** Rows 3 to 9 expired with one of the source's lanes, while another kept rows 0 to 2. */
@@ -128,17 +142,16 @@ class SkippedRowsTest {
     replaying().sendRows(0, 10);
     LaneInfo west = switchWith(range(0, 3));
 
-    assertThat(replaying().sendRows(2, 5))
-        .containsExactly(DUPLICATE, PRESUMED_DUPLICATE, PRESUMED_DUPLICATE);
+    assertThat(replaying().sendRows(2, 5)).containsExactly(DUPLICATE, UNPROVED, UNPROVED);
     assertThat(replaying().sendRows(9, 12)).containsExactly(DUPLICATE, STORED, STORED);
     admin.move(west.id(), west.log() % 3 + 1);
     cluster.world().runFor(2 * SECOND);
-    assertThat(replaying().sendRows(3, 9)).containsOnly(PRESUMED_DUPLICATE);
+    assertThat(replaying().sendRows(3, 9)).containsOnly(UNPROVED);
   }
 
   /** The seals leave the leader with no memory of the skip. */
   @Test
-  void aRowThatIsSkippedAfterASwitchIsNotPresumed() {
+  void aRowThatIsSkippedAfterASwitchIsNotConfirmed() {
     start(5);
     create(TOPIC);
     replaying().sendRows(0, 10);
@@ -149,13 +162,13 @@ class SkippedRowsTest {
     cluster.world().runFor(2 * SECOND);
     admin.move(moved.id(), west.log());
 
-    assertThat(replaying().sendRows(12, 13)).containsExactly(UNKNOWN);
+    assertThat(replaying().sendRows(12, 13)).containsExactly(UNPROVED);
   }
 
   /** A copy of a copy, which never got row 5, is promoted by force. A switch may follow. */
   @ParameterizedTest(name = "after a switch: {0}")
   @ValueSource(booleans = {false, true})
-  void aRowUnderAnInferredMarkIsNotPresumed(boolean switches) {
+  void aRowUnderAnInferredMarkIsNotConfirmed(boolean switches) {
     start(5);
     List<Long> copied = List.of(4L, 6L);
     LaneInfo lane = create(STANDBY);
@@ -167,7 +180,7 @@ class SkippedRowsTest {
       switchWith(copied);
     }
 
-    assertThat(replaying().sendRows(5, 6)).containsExactly(UNKNOWN);
+    assertThat(replaying().sendRows(5, 6)).containsExactly(UNPROVED);
   }
 
   /** To a new topic of the same name, which gets only these rows. Each has its own order. */
@@ -209,8 +222,7 @@ class SkippedRowsTest {
 
   /** Each row has another order, so many lanes have none that is lower than row 10. */
   @Test
-  @KnownBug(value = "lone-skip-is-presumed-stored", failure = "PRESUMED_DUPLICATE")
-  void aSkippedRowIsNotPresumedInALaneThatHasNoLowerOne() {
+  void aSkippedRowIsNotConfirmedInALaneThatHasNoLowerOne() {
     start(5);
     admin.createTopic(TOPIC, 60, BRIEF);
     cluster.world().runFor(2 * SECOND);
@@ -224,8 +236,11 @@ class SkippedRowsTest {
       NamedCopy late = new NamedCopy(cluster, "", TOPIC, "outbox" + name);
       late.isReplaying = true;
 
-      assertThat(late.sendRows(10 + name, 11 + name)).doesNotContain(PRESUMED_DUPLICATE);
+      assertThat(late.sendRows(10 + name, 11 + name)).isSubsetOf(UNPROVED, CONFLICT);
     }
+    assertThat(cluster.marks())
+        .as("refusals, which no client confirms")
+        .containsKey("named.unproved");
   }
 
   private void expireAMessage() {

@@ -2,9 +2,10 @@ package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.SECOND;
 import static dev.braid.protocol.wire.NumberOutcome.DUPLICATE;
-import static dev.braid.protocol.wire.NumberOutcome.PRESUMED_DUPLICATE;
 import static dev.braid.protocol.wire.NumberOutcome.STORED;
+import static dev.braid.protocol.wire.NumberOutcome.UNPROVED;
 import static dev.braid.sim.cases.NamedCopy.range;
+import static java.util.Collections.max;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.HeapBudget;
@@ -84,7 +85,7 @@ class SpareNamesTest {
     NamedCopy replaying = copy("outbox");
     replaying.isReplaying = true;
 
-    assertThat(replaying.sendRows(98, 101)).containsExactly(PRESUMED_DUPLICATE, DUPLICATE, STORED);
+    assertThat(replaying.sendRows(98, 101)).containsExactly(UNPROVED, DUPLICATE, STORED);
   }
 
   /**
@@ -117,15 +118,23 @@ class SpareNamesTest {
   }
 
   @Test
-  @KnownBug(value = "copy-of-a-copy-covers-a-gap", failure = "UNKNOWN")
-  void aReplayFillsInWhatACopyOfACopyLacks() {
+  void aReplayReportsWhatACopyOfACopyLacksAndGoesOn() {
     LaneInfo lane = create(STANDBY, BY_HAND);
     var rows = Stream.concat(rowsIn(LEFT, 100).stream(), rowsIn(RIGHT, 60).stream()).toList();
     mirror(lane, 70_001, Range.ALL, rows);
     admin.call(
         new Operation.SetRole(STANDBY, lane.topic(), TopicRole.PRIMARY, 1), Result.Done.class);
+    NamedCopy replaying = copy("outbox");
+    replaying.isReplaying = true;
+    List<Long> copied = stored();
 
-    assertThatAReplayFillsIn();
+    assertThat(replaying.sendRows(50, 110))
+        .isEqualTo(
+            range(50, 110).stream()
+                .map(it -> copied.contains(it) ? DUPLICATE : it <= max(copied) ? UNPROVED : STORED)
+                .toList())
+        .contains(UNPROVED);
+    assertThat(stored()).doesNotHaveDuplicates().containsAll(range(100, 110));
   }
 
   private void assertThatAReplayFillsIn() {
@@ -139,7 +148,7 @@ class SpareNamesTest {
   }
 
   @Test
-  void onlyARowFromBeforeTheCopiesIsPresumed() {
+  void aRowThatNoCopyShowsIsUnproved() {
     restore(TOPIC, List.of(Stream.of(10L, 12L).map(it -> rowOf("outbox", it, "order")).toList()));
     NamedCopy replaying = copy("outbox");
     replaying.isReplaying = true;
@@ -147,9 +156,9 @@ class SpareNamesTest {
     assertThat(copy("outbox").send(9, 10, it -> NamedCopy.message("order", "" + it)))
         .containsExactly(SendException.Outcome.UNKNOWN);
     assertThat(replaying.send(9, 11, it -> NamedCopy.message("order", "" + it)))
-        .containsExactly(PRESUMED_DUPLICATE, DUPLICATE);
+        .containsExactly(UNPROVED, DUPLICATE);
     assertThat(replaying.send(11, 12, it -> NamedCopy.message("order", "" + it)))
-        .containsExactly(SendException.Outcome.UNKNOWN);
+        .containsExactly(UNPROVED);
   }
 
   /** A log has room for about 600 spare names. */

@@ -7,6 +7,7 @@ import dev.braid.protocol.model.Range;
 import dev.braid.protocol.wire.AcksReader;
 import dev.braid.protocol.wire.NumberOutcome;
 import dev.braid.protocol.wire.Numbering;
+import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
 import java.util.ArrayList;
@@ -27,7 +28,8 @@ import java.util.function.Consumer;
  * <ul>
  *   <li>All the unacknowledged sends in a lane's range are in that lane's outbox, in order.
  *   <li>An acknowledgement settles only the send that it names.
- *   <li>The first failure stops the producer, so no send is ever stored past a failed one.
+ *   <li>The first failure stops the producer, so no send is ever stored past a failed one. An
+ *       unproved send is no failure: its number had been passed already.
  *   <li>A send that is set aside holds the floor down, and no later one goes to its range.
  * </ul>
  */
@@ -145,7 +147,7 @@ public final class NamedProducerCore {
 
   void onSaved(NumberedSend send) {
     check(send.outcome != null, "a numbered send is settled only by its own answer");
-    if (send.outcome == NumberOutcome.PRESUMED_DUPLICATE && !send.takesPresumption()) {
+    if (send.outcome == NumberOutcome.UNPROVED && !send.takesUnproved()) {
       stop(send.whyUnproved());
     } else if (unanswered.remove(send)) {
       send.onSaved(send.outcome);
@@ -161,7 +163,7 @@ public final class NamedProducerCore {
   }
 
   /** Deals with a reply that only a named producer gets, and says whether it was one. */
-  boolean takes(Reply reply) {
+  boolean takes(Link link, Reply reply) {
     if (reply instanceof Reply.Refused refused) {
       quotaRefusals += refused.refusal() instanceof Refusal.OverQuota ? 1 : 0;
       Outbox outbox = core.outboxes.get(refused.lane());
@@ -172,9 +174,20 @@ public final class NamedProducerCore {
       } else if (send != null && refused.refusal() instanceof Refusal.Conflict conflict) {
         stop(send, conflict.reason());
         return true;
+      } else if (isUnproved(refused.refusal())) {
+        // Answers come in order. One that skips a send is dropped, and both are sent again.
+        if (send != null && send == outbox.first()) {
+          ((NumberedSend) send).outcome = NumberOutcome.UNPROVED;
+          core.onSaved(link, outbox, send.sequence + 1);
+        }
+        return true;
       }
     }
     return false;
+  }
+
+  private static boolean isUnproved(Refusal refusal) {
+    return refusal instanceof Refusal.Rejected it && it.problem().code() == Problem.Code.EXPIRED;
   }
 
   /** Answers come in order. One that skips a send is dropped, and both are sent again. */

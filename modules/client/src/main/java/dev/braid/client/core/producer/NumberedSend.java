@@ -26,11 +26,14 @@ public abstract class NumberedSend extends Send {
     return record.length;
   }
 
-  /** It is synced on a majority, by this send or by an earlier one with its number. */
+  /**
+   * It is synced on a majority, by this send or by an earlier one with its number. But {@link
+   * NumberOutcome#UNPROVED} confirms nothing.
+   */
   protected abstract void onSaved(NumberOutcome outcome);
 
-  /** Whether it may be told of a presumed duplicate. If not, that stops the producer. */
-  protected boolean takesPresumption() {
+  /** Whether it may be told that it is unproved. If not, that stops the producer. */
+  protected boolean takesUnproved() {
     return false;
   }
 
@@ -41,7 +44,8 @@ public abstract class NumberedSend extends Send {
     return "the name has passed number "
         + number
         + ", and the cluster cannot prove that this message is stored, as when retention has"
-        + " dropped it. If its number is right, send it with the option 'replaying'";
+        + " dropped it. Check it against your ledger. With the option 'replaying', a producer"
+        + " reports such a message and goes on";
   }
 
   /**
