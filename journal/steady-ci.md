@@ -41,3 +41,31 @@ Nodes 1 and 3 were right to wait: after a restart of all three, each [needs both
 - **The failure named the wrong node.** A wait for a cluster now ends as soon as any node has ended before it was ready, with that node's status and log. A wait that runs out shows every node's log.
 
 `HarnessIT` tests the first and the last.
+
+## One queue
+
+`.ci/run` took over 30 minutes on 32 cores. It built the tree four times, gave 12 cores to Maven and 20 to the slow classes whatever either had left to do, and ended with three serial steps.
+Now `mvn verify` is the only build of the tree, and the first job of `.ci/queue`. Every figure here is from five cores, most of them shared with other jobs. **The whole was not run on 32 cores before this was written.**
+
+| where the time goes | measured |
+| --- | --- |
+| The checked build, with no tests | 128 s, and 390 s of CPU |
+| `mvn verify` | 670 s on four shared cores, and 1,646 s of CPU |
+| The Spin models | 927 s of CPU |
+| A seed | About 3 s of CPU once compiled, and not the 11 s that we had assumed |
+| Compiling the simulator, in each new JVM | About 60 s of CPU for its first 60 seeds |
+| A class of real processes | 21 to 250 s. It keeps 0.4 to 2 cores busy, and most over 1. We had guessed that they mostly wait |
+
+| option | finding | chosen |
+| --- | --- | --- |
+| A JVM for each class of simulations, or for each batch of seeds | Each pays for compiling again, and `SeedsTest` needs the marks of all its seeds together | No. `SeedsTest` is one job with a thread for each core. The scripted classes share a few JVMs, which take the next class when free |
+| Other flags for 60 seeds, once each | G1: 261 s of CPU. Parallel, with 2 GB of young heap in huge pages: 240. That with compact headers: 263. The traces were equal | No: one run cannot tell that from noise. The shared JVMs use the serial collector only to stay small |
+| Cheaper flags for nodes | Not tried: the tests would no longer run what users run | No |
+| Build, and then test | Most cores would wait for the chain of modules | No. Maven writes a module's class path once its tests are compiled, which starts them |
+| `nice` for the simulator | It left the JVM's compiler and collector threads at full priority | `SCHED_IDLE` for the whole JVM. Only `mvn verify` still uses `nice` |
+| More classes on four cores | Their load does not allow it | Two, as before. Three only if their recorded loads leave two cores idle |
+
+- **Namespaces.** A private `/tmp` and `/dev/shm` answer the objection above. Process 1 is a shell, which reaps orphans. A card that leads nowhere keeps Netty from warning. A checkout in `/tmp` is mounted back in.
+- **`PageTest` failed once,** beside `ArchiveIT` and five simulators whose compilers had full priority: two lanes had not merged after two minutes. It was not traced, but [starved nodes split lanes](relief.md). It and the benchmark's two classes now have four cores each.
+- **Nothing was dropped.** By the old rules and the new, the same 616 classes run, with the same tagged parts, and none twice. `SeedsTest` is unchanged, and `FewSeedsTest` adds 100 seeds for `mvn verify`.
+  Each run checks that Maven left a report for every class that is no job. Planted classes that skip, abort, fail or hang each failed the queue, and were named.
