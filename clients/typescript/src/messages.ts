@@ -10,8 +10,8 @@ export function toWire({ key, subKey, value, headers = {} }: Message): { message
   const message = {
     key,
     subKey,
-    value: copyOf(value),
-    headers: Object.entries(headers).map(([name, value]) => ({ name, value: copyOf(value) })),
+    value: copyOf(value, "value"),
+    headers: Object.entries(headers).map(([name, value]) => ({ name, value: copyOf(value, "header's value") })),
   };
   let bytes = keys[0] + keys[1] + message.value.length;
   for (const it of message.headers) bytes += textBytes(it.name, "header's name") + it.value.length;
@@ -28,8 +28,10 @@ function textBytes(text: string, field: string): number {
   return Buffer.byteLength(text);
 }
 
-function copyOf(value: Uint8Array | string): Buffer {
-  if (typeof value !== "string" && !types.isUint8Array(value)) {
+function copyOf(value: Uint8Array | string, field: string): Buffer {
+  if (typeof value === "string") {
+    textBytes(value, field);
+  } else if (!types.isUint8Array(value)) {
     throw new TypeError("a message's value and its headers' values must be Uint8Arrays or strings");
   }
   return Buffer.from(value);

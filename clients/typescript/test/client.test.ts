@@ -58,7 +58,8 @@ async function newLink(rate: number): Promise<{ cluster: Cluster; sockets: Socke
 
 test("any message arrives as sent, under its whole ID", async () => {
   await using producer = new Producer(CLUSTER, newTopic("any"));
-  for (const bad of [{ key: "\ud800" }, { subKey: undefined }, { value: 7 }, { headers: new Map() }]) {
+  const halves = [{ key: "\ud800" }, { value: "paid \ud83d" }, { headers: { note: "\ude00" } }];
+  for (const bad of [...halves, { subKey: undefined }, { value: 7 }, { headers: new Map() }]) {
     assert.throws(() => producer.send({ ...PAYMENT, ...(bad as object) }), TypeError);
   }
   assert.throws(() => producer.send({ ...PAYMENT, value: Buffer.alloc(1 << 20) }), RangeError);

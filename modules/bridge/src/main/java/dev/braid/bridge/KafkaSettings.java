@@ -14,6 +14,7 @@ import static org.apache.kafka.clients.producer.ProducerConfig.VALUE_SERIALIZER_
 
 import dev.braid.net.TextFile;
 import dev.braid.protocol.Limits;
+import dev.braid.protocol.model.Unicode;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
@@ -78,6 +79,12 @@ public final class KafkaSettings {
   public static KafkaSettings of(String servers, Optional<Path> file) throws IOException {
     Properties given = new Properties();
     given.load(new StringReader(file.map(TextFile::read).orElse("")));
+    for (String name : given.stringPropertyNames()) {
+      if (Unicode.hasLostBytes(name + given.getProperty(name))) {
+        throw new IllegalArgumentException(
+            "Kafka's settings: " + name + " is not UTF-8; save the file as UTF-8");
+      }
+    }
     try {
       return new KafkaSettings(servers, given);
     } catch (ConfigException e) {

@@ -1,6 +1,7 @@
 package dev.braid.cli;
 
 import dev.braid.cli.command.Commands;
+import dev.braid.protocol.model.Unicode;
 import dev.braid.server.Decorators;
 import dev.braid.server.NameCache;
 import dev.braid.server.ServerMain;
@@ -8,14 +9,11 @@ import java.util.List;
 
 /** The {@code braid} command. It ends with 0 if all went well, 1 if not, and 2 if misused. */
 public final class BraidMain {
-  /** What the JVM puts in place of bytes that the locale cannot decode. */
-  private static final String UNDECODED = "\ufffd";
-
   private BraidMain() {}
 
   public static void main(String[] arguments) {
     List<String> words = List.of(arguments);
-    if (words.stream().anyMatch(word -> word.contains(UNDECODED))) {
+    if (words.stream().anyMatch(Unicode::hasLostBytes)) {
       System.err.println("braid: an argument is not text in this locale; try LC_ALL=C.UTF-8");
       System.exit(2);
     } else if (words.indexOf("server") == 0 && !words.contains("--help") && !words.contains("-h")) {

@@ -1,6 +1,7 @@
 package dev.braid.server;
 
 import dev.braid.protocol.Quantity;
+import dev.braid.protocol.model.Unicode;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
@@ -123,6 +124,10 @@ final class GivenSettings {
   }
 
   private void addVariable(String variable, String text) {
+    if (Unicode.hasLostBytes(text)) {
+      throw new IllegalArgumentException(
+          variable + " is not text in this locale; try LANG=C.UTF-8");
+    }
     if (QUOTE_OR_COMMENT.matcher(text).find()) {
       throw new IllegalArgumentException(
           variable + " is <" + text + ">: remove its quotes or its comment");

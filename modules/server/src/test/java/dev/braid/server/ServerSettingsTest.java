@@ -87,6 +87,12 @@ class ServerSettingsTest {
   }
 
   @Test
+  void aVariableThatTheLocaleCouldNotDecodeIsRefused() {
+    assertThatThrownBy(() -> ServerSettings.read(List.of(), Map.of("BRAID_ZONE", "Z\ufffdrich")))
+        .hasMessageContaining("BRAID_ZONE is not text in this locale");
+  }
+
+  @Test
   void anUnknownSettingIsAnErrorInTheEnvironmentAndTheFile() throws IOException {
     assertThatThrownBy(() -> ServerSettings.read(List.of(), Map.of("BRAID_ZOEN", "a")))
         .hasMessageContaining("BRAID_ZOEN is not a setting");

@@ -79,16 +79,15 @@ final class JsonMessages {
         bytes(text, fields.get("value"), VALUE));
   }
 
-  /** Whether it has only spaces, after any byte order mark. */
+  /** Whether it has only spaces. */
   static boolean isBlank(byte[] line) {
     return line.length == 0 || (line[0] != '{' && decode(line).isBlank());
   }
 
-  /** Without the byte order mark that a file may begin with. */
   private static String decode(byte[] line) {
     String text = new String(line, UTF_8);
     require(Arrays.equals(text.getBytes(UTF_8), line), "it is not UTF-8");
-    return text.startsWith("\ufeff") ? text.substring(1) : text;
+    return text;
   }
 
   private static void putBytes(ObjectNode object, String name, byte[] bytes) {

@@ -50,7 +50,12 @@ final class Lines {
   /** As {@link #next}, but a last line that has no newline was cut short, and does not count. */
   byte[] nextWhole() throws IOException {
     byte[] line = next();
-    return end < 0 ? null : line;
+    return hasEnded() ? null : line;
+  }
+
+  /** If so, the last line that it gave had no newline. */
+  boolean hasEnded() {
+    return end < 0;
   }
 
   private boolean refill() throws IOException {

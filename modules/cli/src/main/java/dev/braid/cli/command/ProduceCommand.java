@@ -88,7 +88,7 @@ final class ProduceCommand implements Callable<Integer> {
     try (Braid braid = cluster.connect();
         Producer producer = braid.producer(topic, ProducerOptions.DEFAULT.withDeadline(deadline))) {
       producer.ready().join();
-      sendAll(new Lines(System.in), producer);
+      sendAll(new InputLines(System.in), producer);
       room.acquireUninterruptibly(UNANSWERED);
     }
     failures.sort(Comparator.comparingLong(Failure::line));
@@ -114,7 +114,7 @@ final class ProduceCommand implements Callable<Integer> {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback takes both outcomes.
-  private void sendAll(Lines lines, Producer producer) throws IOException {
+  private void sendAll(InputLines lines, Producer producer) throws IOException {
     for (; !failed; linesRead++) {
       long number = linesRead + 1;
       room.acquireUninterruptibly();

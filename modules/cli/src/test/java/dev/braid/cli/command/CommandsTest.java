@@ -8,6 +8,7 @@ import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.server.Setting;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +65,9 @@ class CommandsTest {
       strings = {"{\"btc\":0.00000010}", "[1e3, {\"value\": \"é\"}]", "-0.0", "[]", "null"})
   void aJsonValueIsSentAsItIsWritten(String value) throws IOException {
     String line = "\ufeff{\"headers\": {\"a/b\": %s}, \"value\": %s }".formatted(value, value);
-    Message message = JsonMessages.read(line.getBytes(UTF_8), "k", "");
+    Message message =
+        JsonMessages.read(
+            new InputLines(new ByteArrayInputStream(line.getBytes(UTF_8))).next(), "k", "");
     assertThat(message.value()).asString(UTF_8).isEqualTo(value);
     assertThat(message.headers().get("a/b")).asString(UTF_8).isEqualTo(value);
   }

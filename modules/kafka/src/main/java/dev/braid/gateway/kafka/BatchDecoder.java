@@ -1,7 +1,5 @@
 package dev.braid.gateway.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Message;
 import java.io.IOException;
@@ -96,7 +94,7 @@ final class BatchDecoder {
       if (name == null) {
         throw Rejection.invalid("a header needs a name");
       }
-      message.addHeader(new String(name, UTF_8), readBytes(in));
+      message.addHeader(name, readBytes(in));
     }
     if (in.position() - start != length) {
       throw Rejection.invalid("a record is not as long as it declares");

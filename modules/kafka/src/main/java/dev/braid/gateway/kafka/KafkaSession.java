@@ -63,7 +63,7 @@ final class KafkaSession {
   /** Once a batch's header is unreadable, no later batch can be known to be the next. */
   private Rejection unreadable;
 
-  private String software = "one with no name";
+  private String software = "(unnamed)";
   private long retriesEndAt = Long.MAX_VALUE;
   private boolean sendsWithoutAcks;
   private boolean isHangingUp;
@@ -74,7 +74,7 @@ final class KafkaSession {
     this.topics = new TopicLookup(connection, thread);
   }
 
-  /** The client's name and version. */
+  /** The client's name and version, which an old or a small library does not give. */
   String software() {
     return software;
   }
@@ -137,6 +137,7 @@ final class KafkaSession {
       case MetadataRequestData it ->
           topics.describe(
               it,
+              header.apiVersion(),
               !writers.isEmpty(),
               isLibrdkafka() && TrustedClients.ALL.contains(software),
               answer);

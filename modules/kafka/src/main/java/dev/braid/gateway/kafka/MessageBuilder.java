@@ -41,7 +41,9 @@ final class MessageBuilder {
   }
 
   /** The content may be null. Of two sub-keys the last counts, as for Kafka's lastHeader. */
-  void addHeader(String name, byte[] content) {
+  void addHeader(byte[] nameBytes, byte[] content) {
+    String text = new String(nameBytes, UTF_8);
+    String name = isExact(text, nameBytes) ? text : "hex:" + HexFormat.of().formatHex(nameBytes);
     if (name.equals(SUB_KEY_HEADER)) {
       subKey = content == null ? EMPTY : content;
     } else {
@@ -107,11 +109,15 @@ final class MessageBuilder {
   private String text(byte[] content, String header) {
     if (content.length <= Limits.KEY_BYTES) {
       String text = new String(content, UTF_8);
-      if (text.indexOf(NOT_UTF_8) < 0 || Arrays.equals(text.getBytes(UTF_8), content)) {
+      if (isExact(text, content)) {
         return text;
       }
     }
     keep(header, content);
     return "sha256:" + HexFormat.of().formatHex(Identities.sha256().digest(content));
+  }
+
+  private static boolean isExact(String decoded, byte[] bytes) {
+    return decoded.indexOf(NOT_UTF_8) < 0 || Arrays.equals(decoded.getBytes(UTF_8), bytes);
   }
 }

@@ -15,6 +15,11 @@ public final class Unicode {
     return text;
   }
 
+  /** Whether it has U+FFFD, which a decoder puts in place of bytes that are not text. */
+  public static boolean hasLostBytes(String text) {
+    return text.contains("\ufffd");
+  }
+
   private static boolean isPaired(String text, int at) {
     return Character.isSupplementaryCodePoint(text.codePointAt(at))
         || Character.isSupplementaryCodePoint(text.codePointBefore(at + 1));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
+import dev.braid.protocol.model.TopicSettings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -87,6 +89,40 @@ class KafkaBadInputIT {
           .containsOnly(Errors.INVALID_RECORD);
     }
     assertThat(cluster.stored(topic)).isEmpty();
+  }
+
+  @Test
+  void aHeadersNameThatIsNotUtf8KeepsItsBytes() throws IOException {
+    Header[] named = {new RecordHeader("a?", new byte[0])};
+    var record = new SimpleRecord(0, (byte[]) null, new byte[0], named);
+    ByteBuffer batch = records("none", record).buffer();
+    batch.put(batch.limit() - 2, (byte) 0xE9);
+    try (RawClient client = connect()) {
+      assertThat(client.produce(topic, withChecksum(batch))).containsOnly(Errors.NONE);
+    }
+    assertThat(cluster.stored(topic).getFirst().message().headers()).containsOnlyKeys("hex:61e9");
+  }
+
+  @Test
+  void aListingHasTheTopicsThatItsCallerMaySee() throws IOException {
+    cluster.admin.createTopic("hidden", 1, TopicSettings.DEFAULT);
+    try (RawClient client = connect()) {
+      // A lookup by name brings the node's copy up to date.
+      var byName = List.of(new MetadataRequestTopic().setName(topic));
+      assertThat(listed(client, new MetadataRequestData().setTopics(byName), 9)).hasSize(1);
+      assertThat(listed(client, new MetadataRequestData().setTopics(null), 9))
+          .contains(topic)
+          .doesNotContain("hidden");
+      assertThat(listed(client, new MetadataRequestData(), 0)).contains(topic);
+      assertThat(listed(client, new MetadataRequestData(), 9)).isEmpty();
+    }
+  }
+
+  private static List<String> listed(RawClient client, MetadataRequestData request, int version)
+      throws IOException {
+    client.send(request, version);
+    return ((MetadataResponseData) client.receive())
+        .topics().stream().map(MetadataResponseData.MetadataResponseTopic::name).toList();
   }
 
   @Test

@@ -71,7 +71,9 @@ class SequencesIT {
         assertThat(client.produce(topic, one(0, 0, "refused")))
             .containsExactly(UNSUPPORTED_FOR_MESSAGE_FORMAT);
         assertThat(client.lastError)
-            .contains(hasName ? "4.4.0-patched" : "no name", "enable.idempotence=false");
+            .contains(
+                hasName ? "4.4.0-patched" : "the client (unnamed) is not",
+                "enable.idempotence=false");
         assertThat(client.produce(topic, plain("taken"))).containsExactly(NONE);
       }
     }
