@@ -4,6 +4,7 @@ import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -13,10 +14,20 @@ import java.util.function.Function;
  */
 public final class CountingDisk implements Disk {
   private final Disk disk;
-  private long unsyncedBytes;
+  private final AtomicLong unsyncedBytes;
 
   public CountingDisk(Disk disk) {
+    this(disk, new AtomicLong());
+  }
+
+  private CountingDisk(Disk disk, AtomicLong unsyncedBytes) {
     this.disk = disk;
+    this.unsyncedBytes = unsyncedBytes;
+  }
+
+  /** For another loop, which reaches the same disk through that port. They share one count. */
+  public CountingDisk beside(Disk other) {
+    return new CountingDisk(other, unsyncedBytes);
   }
 
   @Override
@@ -31,7 +42,7 @@ public final class CountingDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return Math.max(0, disk.freeBytes() - unsyncedBytes);
+    return Math.max(0, disk.freeBytes() - unsyncedBytes.get());
   }
 
   private final class CountingFolder implements Folder {
@@ -47,7 +58,7 @@ public final class CountingDisk implements Disk {
     @Override
     public void write(String file, long at, byte[] bytes) {
       written += bytes.length;
-      unsyncedBytes += bytes.length;
+      unsyncedBytes.addAndGet(bytes.length);
       folder.write(file, at, bytes);
     }
 
@@ -64,7 +75,7 @@ public final class CountingDisk implements Disk {
 
     private void forget(long upTo) {
       if (upTo > synced) {
-        unsyncedBytes -= upTo - synced;
+        unsyncedBytes.addAndGet(synced - upTo);
         synced = upTo;
       }
     }

@@ -311,10 +311,13 @@ public final class Compactor {
     }
     Optional<Compaction.Plan> plan = planRewrite().or(this::planMerge);
     if (plan.isPresent()) {
-      compacting = true;
       long bytes = plan.get().sources().stream().mapToLong(this::copyBytes).sum();
+      loan = budget.borrow(archive, bytes).orElse(null);
+      if (loan == null) {
+        return;
+      }
+      compacting = true;
       unfreedBytes += bytes;
-      loan = budget.borrow(archive, bytes);
       // A quarter of a refill's pace, since every replica on the disk may be compacting at once.
       new Compaction(
               replica,

@@ -100,8 +100,9 @@ final class SegmentRepair {
           .forEach(lacking::add);
     }
     long bytes = lacking.stream().mapToLong(Segment.Part::bytes).sum();
-    if (bytes == 0 || bytes <= room.applyAsLong(ours, theirs)) {
-      loan = budget.borrow(archive, bytes);
+    boolean fits = bytes == 0 || bytes <= room.applyAsLong(ours, theirs);
+    loan = fits ? budget.borrow(archive, bytes).orElse(null) : null;
+    if (loan != null) {
       swap = new Swap(archive, ours, theirs);
       fetchNext();
     } else {

@@ -199,12 +199,15 @@ final class SnapshotFetcher {
         lacking.stream().filter(it -> it.part.segment() < from).mapToLong(Lack::bytes).sum();
     DiskSpace space = folder.space();
     RewriteBudget budget = log.machine.rewrites();
-    if (bytes > 0 && bytes > Math.min(space.borrowableBytes(), budget.availableBytes(space))) {
+    boolean fits =
+        bytes == 0 || bytes <= Math.min(space.borrowableBytes(), budget.availableBytes(space));
+    loan = fits ? budget.borrow(log.archive, bytes).orElse(null) : null;
+    if (loan == null) {
       return false;
     }
     context.marks().hit("log.segments_deferred");
     LOG.warn("log {}: catching up without the segments that do not fit here", context.log());
-    loan = budget.borrow(log.archive, bytes);
+
     deferredFrom = from;
     lacking.removeIf(it -> it.part.segment() >= from);
     return true;
