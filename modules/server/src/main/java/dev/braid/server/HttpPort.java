@@ -11,6 +11,7 @@ import dev.braid.console.http.WebServer;
 import dev.braid.console.metrics.Metrics;
 import dev.braid.console.metrics.Vitals;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Loop;
 import dev.braid.server.security.CertificateStatus;
 import dev.braid.server.security.Security;
@@ -134,8 +135,16 @@ final class HttpPort implements Node, AutoCloseable {
 
   @Override
   public CompletableFuture<Vitals> vitals() {
-    return CompletableFuture.supplyAsync(
-        () -> new Vitals(broker.isReady(), broker.view(), broker.report(), broker.quotas()), loop);
+    return CompletableFuture.supplyAsync(this::askForReport, loop)
+        .thenCompose(it -> it)
+        .thenApplyAsync(
+            it -> new Vitals(broker.isReady(), broker.view(), it, broker.quotas()), loop);
+  }
+
+  private CompletableFuture<NodeReport> askForReport() {
+    CompletableFuture<NodeReport> report = new CompletableFuture<>();
+    broker.report(report::complete);
+    return report;
   }
 
   @Override

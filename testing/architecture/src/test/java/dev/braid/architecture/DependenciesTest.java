@@ -1,11 +1,17 @@
 package dev.braid.architecture;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.core.domain.properties.HasName.AndFullName.Predicates.fullNameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.properties.HasName;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.stream.Stream;
@@ -15,6 +21,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Dependencies point one way. */
 class DependenciesTest {
+  private static final String BROKER = "dev\\.braid\\.broker\\.";
+  private static final String DUTIES = "intake|group|seal|retention|lead|load";
+  private static final String CHECKS = "HistoryCheck|MembersCheck|LastMessages";
+
+  /** The classes of {@code broker.replica} that the node holds, or that pass between the two. */
+  private static final String HANDLES = "(Log(Loops|Handle|Host|Summary|News|Report)|LoopLink)\\b";
+
+  private static final DescribedPredicate<HasName> ON_A_LOGS_LOOP =
+      nameMatching(
+          BROKER
+              + "(("
+              + DUTIES
+              + "|lane|storage)\\.|recovery\\.("
+              + CHECKS
+              + ")|replica\\.(?!"
+              + HANDLES
+              + ")).*");
+
   @ParameterizedTest(name = "{0} uses only [{1}]")
   @CsvSource(
       textBlock =
@@ -76,6 +100,75 @@ class DependenciesTest {
     public String getDescription() {
       return "the classes of delivery";
     }
+  }
+
+  @Test
+  void aLogReachesItsNodeOnlyByMessages() {
+    String ofTheNode =
+        BROKER
+            + "(node|controller|relay|health)\\..*|"
+            + BROKER
+            + "cluster\\.(NodeContext|Peers|Fence|ClusterClock|ControllerContact|LinearizableReads)|"
+            + BROKER
+            + "(recovery\\.(NodeState|CatalogGate|ReplicaFolders)|replica\\.(LogLoops|LoopLink))|"
+            + "dev\\.braid\\.protocol\\.port\\.(Network|Connection)";
+    noClasses()
+        .that(ON_A_LOGS_LOOP)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(ofTheNode)
+        .check(Project.CLASSES);
+  }
+
+  @Test
+  void aLogOnlyReadsWhatItsNodeKnows() {
+    String changes =
+        ".*\\.(ClusterMetadata\\.(apply|restore|takeRestoredIdFrom|copies)|NodeFacts\\.(set\\w+|copies)"
+            + "|PeerMessage\\$Update\\.replace|BufferLimits\\.setScale)\\(.*";
+    noClasses()
+        .that(ON_A_LOGS_LOOP)
+        .should()
+        .accessTargetWhere(target(fullNameMatching(changes)))
+        .check(Project.CLASSES);
+  }
+
+  @Test
+  void aNodeReachesALogOnlyThroughItsHandles() {
+    String ofALog =
+        BROKER
+            + "(("
+            + DUTIES
+            + "|storage)\\..*|lane\\.Lanes?|cluster\\.LogContext|recovery\\.("
+            + CHECKS
+            + "))";
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("broker.node broker.relay broker.health broker.access"))
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(ofALog)
+        .orShould()
+        .accessTargetWhere(target(fullNameMatching("dev\\.braid\\.log\\.replica\\.Replica\\..*")))
+        .check(Project.CLASSES);
+    classes()
+        .that(ON_A_LOGS_LOOP)
+        .and()
+        .resideInAPackage("dev.braid.broker.replica")
+        .should()
+        .notBePublic()
+        .check(Project.CLASSES);
+  }
+
+  @Test
+  void onlyTheSimulatorReadsALoopDirectly() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(packages("sim"))
+        .and()
+        .doNotHaveSimpleName("SaleRehearsal") // Its nodes are in a simulated world.
+        .should()
+        .accessTargetWhere(target(fullNameMatching(BROKER + "node\\.Broker\\.report\\(\\)")))
+        .check(Project.CLASSES);
   }
 
   @ParameterizedTest(name = "{0} is used only in {1}")

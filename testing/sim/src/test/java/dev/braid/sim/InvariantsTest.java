@@ -85,7 +85,7 @@ class InvariantsTest {
 
   private <T> T partOfItsLog(SimNode node, String field, Class<T> type) {
     FieldSupport fields = FieldSupport.extraction();
-    Map<?, ?> logs = fields.fieldValue("replicas.laneLogs", Map.class, node.broker());
-    return fields.fieldValue(field, type, logs.get(lane.log()));
+    Map<?, ?> logs = fields.fieldValue("logs.own.loop.logs.byLog", Map.class, node.broker());
+    return fields.fieldValue("lanes." + field, type, logs.get(lane.log()));
   }
 }

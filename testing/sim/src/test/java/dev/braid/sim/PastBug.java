@@ -188,7 +188,7 @@ enum PastBug {
     ClassDesc self = type("broker.lead.LeaderClock");
     ClassDesc lanes = type("broker.lane.Lanes");
     ClassDesc clock = type("broker.lane.LogClock");
-    ClassDesc node = type("broker.cluster.NodeContext");
+    ClassDesc node = type("broker.cluster.LogContext");
     ClassDesc loop = type("protocol.port.Loop");
     code.aload(0)
         .getfield(self, "lanes", lanes)

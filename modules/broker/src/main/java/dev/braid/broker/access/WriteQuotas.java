@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -121,20 +122,22 @@ public final class WriteQuotas {
    *
    * @param led each topic's bytes in each log that this node leads
    */
-  public void tick(int controller, Stream<OfQuota> led) {
+  public void tick(int controller, Consumer<Consumer<List<OfQuota>>> askLeaders) {
     long now = node.nanos();
     double seconds = Math.max(1, (double) (now - reportedAt) / Clock.SECOND);
     reportedAt = now;
     sums.answer(now, this::send);
-    if (rules.withQuotas().isEmpty()) {
-      return;
+    if (!rules.withQuotas().isEmpty()) {
+      askLeaders.accept(stored -> reportUse(controller, seconds, stored));
     }
-    List<OfQuota> stored = led.toList();
+  }
+
+  private void reportUse(int controller, double seconds, List<OfQuota> stored) {
     List<Use> uses = rules.withQuotas().stream().map(it -> useOf(it, seconds, stored)).toList();
     if (node.metadata().node(controller).isPresent()) {
       send(controller, new UsageMessage.Report(uses));
     }
-    if (now >= totalsEndAt) {
+    if (node.nanos() >= totalsEndAt) {
       adopt(uses.stream().map(WriteQuotas::alone));
     }
   }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It is for timestamps only. Nothing expires by it: see {@code LogClock}.
  */
-public final class ClusterClock {
+public final class ClusterClock implements ClusterTime {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
 
   /** How often a node sends its clock to each peer that it is talking to. */
@@ -74,16 +74,25 @@ public final class ClusterClock {
 
   /** Milliseconds since 1970. It may jump either way. */
   public long millis() {
-    if (outdated) {
-      update();
-    }
-    // A peer's reading may be a second old, so a clock that agrees is the more exact.
+    return millis(clock, offsetMillis());
+  }
+
+  /** A peer's reading may be a second old, so a clock that agrees is the more exact. */
+  static long millis(Clock clock, long offsetMillis) {
     long own = clock.wallMillis();
-    long median = monotonicMillis() + offsetMillis;
+    long median = clock.nanos() / Clock.MILLISECOND + offsetMillis;
     return isTolerable(own - median) ? own : median;
   }
 
-  /** That time, in the latest era that this node has heard of. */
+  /** Of the median, from this node's monotonic clock. */
+  public long offsetMillis() {
+    if (outdated) {
+      update();
+    }
+    return offsetMillis;
+  }
+
+  @Override
   public long logMillis() {
     return Era.logMillis(era, millis());
   }
@@ -97,11 +106,12 @@ public final class ClusterClock {
             .reduce(own, Math::max);
   }
 
+  @Override
   public int era() {
     return era;
   }
 
-  /** Some log has reached this era, or must. All follow it, so that their times compare. */
+  @Override
   public void onEra(int heard) {
     era = Math.clamp(heard, era, Era.LAST);
   }

@@ -88,6 +88,11 @@ public final class ClusterMetadata {
   private int lastId;
   private long lastLaneNumber = -1;
   private LongSupplier restoredId = () -> 0;
+  private final Copies<ClusterMetadata> copies = new Copies<>();
+
+  public Copies<ClusterMetadata> copies() {
+    return copies;
+  }
 
   /** The ID of a restored cluster is in no log: each node has it from its folder or its seeds. */
   public void takeRestoredIdFrom(LongSupplier source) {
@@ -99,6 +104,7 @@ public final class ClusterMetadata {
       List<History.Point> terms,
       List<Arbitration> arbitrated,
       List<LastChanges.Image> last) {
+    copies.follow(it -> it.restore(image, terms, arbitrated, last));
     history.restore(terms);
     lastChanges.restore(last, image.view.version(), history.at(image.catalogVersion));
     arbitrations.restore(arbitrated);
@@ -228,6 +234,7 @@ public final class ClusterMetadata {
   }
 
   public void apply(Change change) {
+    copies.follow(it -> it.apply(change));
     version++;
     recent.add(change);
     lastChanges.note(change, this, version);

@@ -12,14 +12,16 @@ public final class ControllerContact {
   private static final long LOST_NANOS = 600 * Clock.MILLISECOND;
 
   private final Clock clock;
+  private final NodeFacts facts;
   private final IntSupplier leaderOfOwnReplica;
   private final long startedAt;
   private int controller = Ids.NO_NODE;
-  private LogLoads loads = LogLoads.UNKNOWN;
+
   private long answeredAt;
 
-  public ControllerContact(Clock clock, IntSupplier leaderOfOwnReplica) {
+  public ControllerContact(Clock clock, NodeFacts facts, IntSupplier leaderOfOwnReplica) {
     this.clock = clock;
+    this.facts = facts;
     this.leaderOfOwnReplica = leaderOfOwnReplica;
     this.startedAt = clock.nanos();
   }
@@ -30,12 +32,8 @@ public final class ControllerContact {
     return own != Ids.NO_NODE ? own : controller;
   }
 
-  public LogLoads loads() {
-    return loads;
-  }
-
   public boolean isAnswered() {
-    return wasEverAnswered() && clock.nanos() - answeredAt <= LOST_NANOS;
+    return facts.controllerAnswers(clock.nanos());
   }
 
   public boolean wasEverAnswered() {
@@ -51,7 +49,7 @@ public final class ControllerContact {
     if (from == update.controller()) {
       answeredAt = clock.nanos();
       controller = from;
-      loads = update.loads().logs() == 0 ? loads : update.loads();
+      facts.setAnswered(answeredAt + LOST_NANOS, update.loads());
     } else if (update.controller() != Ids.NO_NODE
         && (from == controller || clock.nanos() - answeredAt > LOST_NANOS)) {
       controller = update.controller();

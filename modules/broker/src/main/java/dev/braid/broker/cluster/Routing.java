@@ -8,6 +8,7 @@ import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
 import java.util.Comparator;
 import java.util.List;
@@ -110,5 +111,14 @@ public final class Routing {
                         it.leader(),
                         it.voters().stream().map(ReplicaId::node).toList()));
     return to(List.of(), own.or(() -> listed).stream().toList());
+  }
+
+  /** Sends a caller of that node on to the leader of a log. */
+  public Result redirect(int from, int leader, String whose) {
+    return metadata
+        .node(leader)
+        .filter(it -> leader != from)
+        .<Result>map(it -> new Result.Redirect(leader, it.info().address()))
+        .orElseGet(() -> Result.Failed.of(Problem.Code.UNAVAILABLE, whose + " has no leader"));
   }
 }

@@ -12,8 +12,8 @@ public final class TopicSizes {
     return bytes.get(topic);
   }
 
-  public void clear() {
-    bytes.clear();
+  public void addAll(TopicSizes others) {
+    others.bytes.forEach(bytes::addAndGet);
   }
 
   public void add(int topic, long more) {

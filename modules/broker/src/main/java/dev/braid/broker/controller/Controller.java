@@ -99,6 +99,11 @@ public final class Controller implements StateMachine {
         CHANGES.in(format.get()).encode(new Changes(changes, receipts, epochs)));
   }
 
+  /** As far as this replica knows; or {@link Ids#NO_NODE}. */
+  public int leadingNode() {
+    return replica.leader();
+  }
+
   public Replica replica() {
     return replica;
   }

@@ -22,10 +22,11 @@ final class Lateness {
     this.tickedAt = loop.nanos();
   }
 
-  void tick() {
+  /** With how long the longest-waiting client's socket has gone unread. */
+  void tick(long unreadNanos) {
     excusedNanos = excusedNanos();
     tickedAt = loop.nanos();
-    clientWaitNanos = loop.clientWaitNanos();
+    clientWaitNanos = unreadNanos;
   }
 
   /** Since the node started. It includes a stall that no tick has followed yet. */

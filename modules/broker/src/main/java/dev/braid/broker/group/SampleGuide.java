@@ -2,7 +2,7 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.ClusterMetadata;
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LogContext;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.NodeRanking;
 import dev.braid.protocol.port.Clock;
@@ -38,7 +38,7 @@ final class SampleGuide {
    * @param groupSize 0 if this node could give the worker no slice, so that a larger sample would
    *     help nobody
    */
-  void answer(NodeContext node, Request.Status status, double groupSize) {
+  void answer(LogContext node, Request.Status status, double groupSize) {
     ClusterMetadata metadata = node.metadata();
     int nodes = metadata.nodes().size();
     if (nodes > NodeRanking.MIN_SAMPLE && groupSize > 0) {
@@ -62,7 +62,7 @@ final class SampleGuide {
     }
   }
 
-  private boolean shouldList(NodeContext node, Request.Status status) {
+  private boolean shouldList(LogContext node, Request.Status status) {
     int nodes = node.metadata().nodes().size();
     int sampled = Math.min(status.sampled(), nodes);
     boolean due = nodesVersion != node.metadata().nodesVersion();

@@ -2,7 +2,7 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.ClusterMetadata;
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LogContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.GroupInfo;
@@ -21,8 +21,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * The workers that report to this node, by group. It is the node's, so a new leader already knows
- * them.
+ * The workers that report to this node, by group. Each of its loops has one, which hears every
+ * status, so a new leader already knows them.
  */
 public final class WorkerRegistry {
   private static final int NO_GROUP = 0;
@@ -30,14 +30,19 @@ public final class WorkerRegistry {
   private record Name(int topic, String group) {}
 
   final Lateness lateness;
-  private final NodeContext node;
+  private final LogContext node;
   private final long startedAt;
+
+  /** Only one of a node's does. */
+  private final boolean answers;
+
   private final Function<Integer, GroupMembers> newTeam;
 
   /** By name, and then by first ID: a deleted group's workers may outlast it. */
   private final Map<Name, Map<Integer, GroupMembers>> groups = new LinkedHashMap<>();
 
-  public WorkerRegistry(NodeContext node) {
+  public WorkerRegistry(LogContext node, boolean answers) {
+    this.answers = answers;
     this.node = node;
     this.startedAt = node.nanos();
     this.lateness = new Lateness(node.loop());
@@ -85,11 +90,11 @@ public final class WorkerRegistry {
     if (members != null) {
       Member member = members.hear(client, status, node.metadata().nodes().size());
       member.hungOn.forEach(this::tellFollowers);
-      if (group.isPresent() && member.client() == client) {
+      if (answers && group.isPresent() && member.client() == client) {
         member.guide().answer(node, status, members.sizeSeenBy(member));
       }
     }
-    if (group.isEmpty()) {
+    if (answers && group.isEmpty()) {
       client.send(new Reply.NoSuchGroup());
     }
   }
@@ -161,8 +166,8 @@ public final class WorkerRegistry {
         .toList();
   }
 
-  public void tick() {
-    lateness.tick();
+  public void tick(long clientWaitNanos) {
+    lateness.tick(clientWaitNanos);
     forgetDeletedGroups();
   }
 

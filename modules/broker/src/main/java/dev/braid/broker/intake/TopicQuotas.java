@@ -242,7 +242,7 @@ final class TopicQuotas {
    * left. An owner of every topic has nobody to leave room for.
    */
   private void countSiblings() {
-    TopicSizes sizes = context.node().topicSizes();
+    TopicSizes sizes = context.node().facts().topicSizes();
     Map<String, LongSummaryStatistics> byOwner = new HashMap<>();
     for (TopicInfo topic : context.lanes().catalog().topics()) {
       var owned = byOwner.computeIfAbsent(topic.owner(), _ -> new LongSummaryStatistics());
@@ -280,7 +280,7 @@ final class TopicQuotas {
     long least =
         context.metadata().log(context.log()).stream()
             .flatMap(log -> log.replicas().stream())
-            .mapToLong(replica -> context.node().peers().heapOf(replica.node()))
+            .mapToLong(replica -> context.node().facts().heapOf(replica.node()))
             .filter(bytes -> bytes > 0)
             .min()
             .orElse(Long.MAX_VALUE);

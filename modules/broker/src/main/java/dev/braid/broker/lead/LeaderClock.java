@@ -1,6 +1,6 @@
 package dev.braid.broker.lead;
 
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LogContext;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.broker.lane.LogClock;
 import dev.braid.protocol.model.Era;
@@ -20,7 +20,7 @@ public final class LeaderClock {
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderClock.class);
 
-  private final NodeContext node;
+  private final LogContext node;
   private final Lanes lanes;
 
   /** When the log's uptime was 0, by this node's monotonic clock. */
@@ -29,7 +29,7 @@ public final class LeaderClock {
   private long lastNotFarAheadAt;
 
   /** This replica applied the last entry at {@code appliedAt}, which is after that was stamped. */
-  public LeaderClock(NodeContext node, Lanes lanes, long appliedAt) {
+  public LeaderClock(LogContext node, Lanes lanes, long appliedAt) {
     this.node = node;
     this.lanes = lanes;
     this.originNanos = appliedAt - lanes.clock().uptimeMillis() * Clock.MILLISECOND;

@@ -2,7 +2,7 @@ package dev.braid.broker.lead;
 
 import dev.braid.broker.Tuning;
 import dev.braid.broker.cluster.ClusterMetadata;
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LogContext;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.model.Ids;
@@ -10,7 +10,7 @@ import dev.braid.protocol.model.LogInfo;
 
 /** One Raft term as the leader of a log of lanes, and all that a leader's duties share. */
 public record LeaderContext(
-    NodeContext node,
+    LogContext node,
     int log,
     int number,
     Replica replica,

@@ -24,6 +24,18 @@ record Caller(Connection connection, Authorizer authorizer, long call, int forma
 
   /** For an answer that is dear to make, and that changes nothing. */
   void answerInTurn(Supplier<Result> result) {
-    connection.runInTurn(() -> answer(connection.isWritable() ? result.get() : NO_ROOM));
+    inTurn(() -> answer(result.get()));
+  }
+
+  /** The same, for work that answers by itself. */
+  void inTurn(Runnable work) {
+    connection.runInTurn(
+        () -> {
+          if (connection.isWritable()) {
+            work.run();
+          } else {
+            answer(NO_ROOM);
+          }
+        });
   }
 }

@@ -1,19 +1,25 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.ControllerContact;
 import dev.braid.broker.cluster.Fence;
+import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.NodeUse;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Controller;
 import dev.braid.broker.recovery.CatalogGate;
+import dev.braid.broker.replica.LogLoops;
+import dev.braid.broker.replica.LogNews;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Tells the controller this node's news, and answers the heartbeats of other nodes. */
@@ -26,17 +32,27 @@ final class Heartbeats {
   private final ControllerContact contact;
   private final CatalogGate gate;
   private final Replicas replicas;
+  private final LogLoops logs;
+  private final DiskProbe disk;
   private final ControllerSearch search;
   private long beatAt;
   private boolean beatQueued;
 
-  Heartbeats(NodeContext node, ControllerContact contact, CatalogGate gate, Replicas replicas) {
+  Heartbeats(
+      NodeContext node,
+      ControllerContact contact,
+      CatalogGate gate,
+      Replicas replicas,
+      LogLoops logs,
+      DiskProbe disk) {
+    this.disk = disk;
     this.node = node;
     this.metadata = node.metadata();
     this.fence = node.peers().fence();
     this.contact = contact;
     this.gate = gate;
     this.replicas = replicas;
+    this.logs = logs;
     this.search = new ControllerSearch(node);
   }
 
@@ -57,7 +73,10 @@ final class Heartbeats {
   private void beat() {
     beatQueued = false;
     beatAt = node.nanos() + node.loop().untilNext(BEAT_NANOS);
-    PeerMessage heartbeat = heartbeat();
+    compose(this::send);
+  }
+
+  private void send(PeerMessage heartbeat) {
     Set<Integer> targets = new TreeSet<>(List.of(contact.leader()));
     gate.senders().forEach(targets::add);
     if (!contact.isAnswered()) {
@@ -66,21 +85,39 @@ final class Heartbeats {
     targets.forEach(target -> node.peers().send(target, heartbeat));
   }
 
-  private PeerMessage heartbeat() {
-    return new PeerMessage.Heartbeat(
-        node.settings().self(),
-        fence.incarnation(),
-        metadata.point(),
-        gate.savedVersion(),
-        contact.isAnswered(),
-        Stream.concat(replicas.news().stream(), fence.promises().stream()).toList(),
-        replicas.stalled(),
-        replicas.led(),
-        replicas.leaders().map(Leader::load).toList(),
-        replicas.adopted(),
-        replicas.controller().map(Controller::epochsToReport).orElse(List.of()),
-        Format.CURRENT,
-        replicas.use());
+  /** All of it is as of now, though the logs may answer later, as if the network had delayed it. */
+  private void compose(Consumer<PeerMessage> done) {
+    History.Point point = metadata.point();
+    long savedVersion = gate.savedVersion();
+    boolean answered = contact.isAnswered();
+    List<Change.NodeAdmitted> promises = fence.promises();
+    var epochs = replicas.controller().map(Controller::epochsToReport).orElse(List.of());
+    logs.askForNews(
+        disk.hungNanos(),
+        news ->
+            done.accept(
+                new PeerMessage.Heartbeat(
+                    node.settings().self(),
+                    fence.incarnation(),
+                    point,
+                    savedVersion,
+                    answered,
+                    Stream.concat(news.changes().stream(), promises.stream()).toList(),
+                    news.stalled(),
+                    news.led(),
+                    news.loads(),
+                    news.adopted(),
+                    epochs,
+                    Format.CURRENT,
+                    useWith(news))),
+        this::beatSoon);
+  }
+
+  private NodeUse useWith(LogNews news) {
+    return new NodeUse(
+        Math.max(0, node.disk().freeBytes() - node.tuning().diskReserveBytes()),
+        node.settings().heap().laneBytes(news.deduplicationBytes()),
+        news.sizes());
   }
 
   /**
@@ -90,7 +127,7 @@ final class Heartbeats {
   boolean askForNews(int peer) {
     if (contact.wasEverAnswered()) {
       node.marks().hit("node.peer_ahead");
-      node.peers().send(peer, heartbeat());
+      compose(heartbeat -> node.peers().send(peer, heartbeat));
     }
     return contact.wasEverAnswered();
   }

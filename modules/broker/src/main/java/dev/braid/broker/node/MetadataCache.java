@@ -11,6 +11,7 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Broadcast;
 import dev.braid.broker.controller.Controller;
 import dev.braid.broker.recovery.NodeState;
+import dev.braid.broker.replica.LogLoops;
 import dev.braid.protocol.model.Ids;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ final class MetadataCache {
   private final ControllerContact contact;
   private final NodeState state;
   private final Replicas replicas;
+  private final LogLoops logs;
   private final Heartbeats heartbeats;
   private final MetadataStore store;
   private final SplitNews splits;
@@ -37,6 +39,7 @@ final class MetadataCache {
       ControllerContact contact,
       NodeState state,
       Replicas replicas,
+      LogLoops logs,
       Heartbeats heartbeats,
       MetadataStore store,
       SplitNews splits) {
@@ -46,6 +49,7 @@ final class MetadataCache {
     this.contact = contact;
     this.state = state;
     this.replicas = replicas;
+    this.logs = logs;
     this.heartbeats = heartbeats;
     this.store = store;
     this.splits = splits;
@@ -97,7 +101,7 @@ final class MetadataCache {
       replicas.setAside(fork);
       update.replace(metadata);
       state.onGaveWay();
-      store.saveNow();
+      store.saveOnceLogsHaveHeard();
       onAdmissions(0);
       replicas.onMetadataChanged();
     }
@@ -144,7 +148,7 @@ final class MetadataCache {
     for (int admitted : metadata.admittedSince(since)) {
       node.peers().followMetadata(admitted);
       if (metadata.fenceVersion() > since) {
-        replicas.all().forEach(replica -> replica.onDiskReplaced(admitted));
+        logs.onDiskReplaced(admitted);
       }
     }
     store.onReplacedBy(metadata.incarnationOf(node.id()));

@@ -5,7 +5,7 @@ import dev.braid.broker.cluster.Fence;
 import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.recovery.NodeState;
-import dev.braid.log.replica.Replica;
+import dev.braid.broker.replica.LogLoops;
 import dev.braid.protocol.port.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +29,7 @@ final class MetadataStore {
   private final NodeFolder folder;
   private final NodeState state;
   private final Replicas replicas;
+  private final LogLoops logs;
   private final Heartbeats heartbeats;
   private long savedVersion;
   private long saveAt;
@@ -42,6 +43,7 @@ final class MetadataStore {
       NodeFolder folder,
       NodeState state,
       Replicas replicas,
+      LogLoops logs,
       Heartbeats heartbeats) {
     this.node = node;
     this.metadata = node.metadata();
@@ -49,6 +51,7 @@ final class MetadataStore {
     this.folder = folder;
     this.state = state;
     this.replicas = replicas;
+    this.logs = logs;
     this.heartbeats = heartbeats;
   }
 
@@ -121,8 +124,13 @@ final class MetadataStore {
     return saving;
   }
 
-  /** Only if no save is under way. */
-  void saveNow() {
+  /** Only if no save is under way. It saves which replicas the loops have set aside by then. */
+  void saveOnceLogsHaveHeard() {
+    saving = true;
+    logs.afterAll(this::saveNow);
+  }
+
+  private void saveNow() {
     save(() -> saveIfDue(node.nanos()));
   }
 
@@ -148,7 +156,7 @@ final class MetadataStore {
           saveAt = node.nanos() + SAVE_NANOS;
           if (saved.incarnation() != fence.incarnation()) {
             // No sooner: a testimony given to the last incarnation promises nothing to this one.
-            replicas.all().toList().forEach(Replica::distrust);
+            logs.distrust();
           }
           fence.onSaved(saved.incarnation(), saved.image().fenceVersion(), saved.promises());
           state.gate().onSaved(saved.image(), catalog, replicas::onMessage);
@@ -156,7 +164,7 @@ final class MetadataStore {
             replicas.folders().onSaved(saved.setAside());
             replicas.onMetadataChanged();
           }
-          replicas.leaders().forEach(Leader::onMetadataChanged);
+          logs.onMetadataChanged();
           if (metadata.lastChanges().isInDoubt()) {
             heartbeats.beatSoon();
           }

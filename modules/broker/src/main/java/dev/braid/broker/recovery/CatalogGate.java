@@ -2,9 +2,8 @@ package dev.braid.broker.recovery;
 
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.History;
+import dev.braid.broker.cluster.NodeFacts;
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.log.LogMessage;
-import dev.braid.protocol.model.Ids;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,46 +14,33 @@ import java.util.stream.Stream;
  * Keeps a catalog out of this node's logs until the node has saved it. The saved metadata then
  * names the history of every adoption on the disk, and has all that is needed to recover it.
  *
- * <p>A leader adopts only the {@link #saved} catalog, and names it beside the entries that it
- * sends. A follower that has yet to save that one holds them.
+ * <p>A leader adopts only the {@linkplain NodeFacts#saved saved} catalog, and names it beside the
+ * entries that it sends. A follower that has yet to save that one holds them.
  */
 public final class CatalogGate {
   private record Held(int from, PeerMessage.OfLog message) {}
 
   private final ClusterMetadata metadata;
+  private final NodeFacts facts;
 
   /** The latest for each log. Its leader sends again whatever is dropped. */
   private final Map<Integer, Held> held = new TreeMap<>();
 
-  private ClusterMetadata.Image saved;
-  private History.Point savedCatalog = History.Point.START;
-
   /** The metadata has given way to another history, and the disk still has the old one. */
   private boolean forked;
 
-  public CatalogGate(ClusterMetadata metadata) {
+  public CatalogGate(ClusterMetadata metadata, NodeFacts facts) {
     this.metadata = metadata;
-    this.saved = metadata.image();
-  }
-
-  public ClusterMetadata.Image saved() {
-    return saved;
+    this.facts = facts;
   }
 
   public long savedVersion() {
-    return forked ? 0 : saved.view().version();
-  }
-
-  /** The catalog that the receiver must have saved before it takes this message. */
-  public History.Point neededFor(int log, LogMessage message) {
-    boolean hasState =
-        (message instanceof LogMessage.Append append && !append.frames().isEmpty())
-            || message instanceof LogMessage.CheckpointChunk;
-    return hasState && log != Ids.CONTROLLER_LOG ? savedCatalog : History.Point.START;
+    return forked ? 0 : facts.saved().view().version();
   }
 
   /** If not, it is held. */
   public boolean admits(int from, PeerMessage.OfLog message) {
+    History.Point savedCatalog = facts.savedCatalog();
     History.Point needed = message.catalog();
     if (needed.version() == 0
         || needed.equals(savedCatalog)
@@ -84,8 +70,7 @@ public final class CatalogGate {
       ClusterMetadata.Image image,
       History.Point catalog,
       BiConsumer<Integer, PeerMessage.OfLog> retry) {
-    saved = image;
-    savedCatalog = catalog;
+    facts.setSaved(image, catalog);
     forked = false;
     List<Held> waiting = List.copyOf(held.values());
     held.clear();

@@ -5,7 +5,6 @@ import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Command;
-import dev.braid.log.replica.Replica;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Address;
@@ -77,18 +76,16 @@ final class FinalCopy implements CopyTarget, Connection.Listener {
     }
     LOG.warn("the cluster has another history: this node copies its messages there, and stops");
     node.marks().hit("node.final_copy");
-    node.loop().execute(this::closeReplicas);
+    node.loop().execute(() -> replicas.closeAll(this::onReplicasClosed));
   }
 
-  private void closeReplicas() {
+  private void onReplicasClosed(List<NodeReport.OfReplica> closed) {
     committedLogs =
-        replicas
-            .all()
-            .map(Replica::report)
+        closed.stream()
             .filter(it -> it.lastIndex() > 0 && it.appliedIndex() == it.lastIndex())
             .map(NodeReport.OfReplica::log)
             .toList();
-    replicas.closeAll();
+
     node.loop().schedule(SETTLE_NANOS, this::start);
   }
 

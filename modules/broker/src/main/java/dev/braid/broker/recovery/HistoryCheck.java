@@ -1,6 +1,6 @@
 package dev.braid.broker.recovery;
 
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LogContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Lanes;
@@ -22,7 +22,7 @@ import java.util.Optional;
  * that has committed without it.
  */
 public final class HistoryCheck {
-  private final NodeContext node;
+  private final LogContext node;
   private final ReplicaContext context;
   private final Replica replica;
 
@@ -45,7 +45,7 @@ public final class HistoryCheck {
   private record Held(ReplicaId from, long epoch, LogMessage.Append append) {}
 
   public HistoryCheck(
-      NodeContext node,
+      LogContext node,
       ReplicaContext context,
       Replica replica,
       Optional<CheckedLog> log,

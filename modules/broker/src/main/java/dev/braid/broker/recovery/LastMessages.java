@@ -1,6 +1,6 @@
 package dev.braid.broker.recovery;
 
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LogContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.storage.PageReader;
@@ -30,7 +30,7 @@ final class LastMessages {
   /** A leader that does not serve says nothing, and may need this replica before it can. */
   private static final long PATIENCE_NANOS = Clock.SECOND;
 
-  private final NodeContext node;
+  private final LogContext node;
   private final CheckedLog log;
   private final int leader;
   private final Optional<Point> applied;
@@ -39,7 +39,7 @@ final class LastMessages {
   private long call;
 
   LastMessages(
-      NodeContext node, CheckedLog log, int leader, List<Long> lanes, Consumer<Verdict> done) {
+      LogContext node, CheckedLog log, int leader, List<Long> lanes, Consumer<Verdict> done) {
     this.node = node;
     this.log = log;
     this.leader = leader;

@@ -1,7 +1,6 @@
 package dev.braid.broker.recovery;
 
-import dev.braid.broker.cluster.LinearizableReads;
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LogContext;
 import dev.braid.log.Epochs;
 import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
@@ -23,7 +22,7 @@ import java.util.TreeSet;
 public final class MembersCheck {
   private static final long ASK_PEERS_NANOS = 200 * Clock.MILLISECOND;
 
-  private final NodeContext node;
+  private final LogContext node;
   private final ReplicaContext context;
   private final Replica replica;
   private final Epochs epochs;
@@ -43,7 +42,7 @@ public final class MembersCheck {
   private boolean unanswered;
   private long askPeersAt = Long.MIN_VALUE;
 
-  public MembersCheck(NodeContext node, ReplicaContext context, Replica replica) {
+  public MembersCheck(LogContext node, ReplicaContext context, Replica replica) {
     this.node = node;
     this.context = context;
     this.replica = replica;
@@ -88,7 +87,8 @@ public final class MembersCheck {
   }
 
   /** Says whether the replica may serve. Call it at each tick. */
-  public boolean review(LinearizableReads reads, boolean controllerAnswers) {
+  public boolean review() {
+    boolean controllerAnswers = node.facts().controllerAnswers(node.nanos());
     List<ReplicaId> voters = replica.voters();
     atLastNews = controllerAnswers ? epochs.all() : atLastNews;
     if (!restarting.isEmpty() && isTrusted()) {
@@ -107,7 +107,7 @@ public final class MembersCheck {
       if (!asking && (!passed || controllerAnswers)) {
         List<Epochs.Latest> asked = epochs.all();
         asking = true;
-        reads.await(() -> onRead(asked), this::onUnanswered);
+        node.peers().awaitCurrentMetadata(() -> onRead(asked), this::onUnanswered);
       }
     }
     unanswered &= !passed;
@@ -144,7 +144,7 @@ public final class MembersCheck {
     return node.settings().log().trustDisk() || countOnTheController(node, voters) > 0;
   }
 
-  public static long countOnTheController(NodeContext node, List<ReplicaId> replicas) {
+  public static long countOnTheController(LogContext node, List<ReplicaId> replicas) {
     List<Integer> controlling =
         node.metadata().log(Ids.CONTROLLER_LOG).stream()
             .flatMap(it -> it.voters().stream())

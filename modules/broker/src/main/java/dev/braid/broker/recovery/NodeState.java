@@ -46,7 +46,7 @@ public final class NodeState {
     this.metadata = node.metadata();
     this.contact = contact;
     this.beatSoon = beatSoon;
-    this.gate = new CatalogGate(metadata);
+    this.gate = new CatalogGate(metadata, node.facts());
     this.finalCopy = new FinalCopy(node);
     this.offers = new Offers(node, contact::isAnswered, finalCopy);
     this.oldCopies = new OldCopyCheck(node);
@@ -56,7 +56,9 @@ public final class NodeState {
 
   /** Of a replica's message. If it must wait for a catalog, its sender is asked for that. */
   public boolean mayHear(int from, PeerMessage.OfLog message) {
-    if (!retirement.admits()
+    boolean admitted = retirement.admits();
+    publishServing();
+    if (!admitted
         || !oldCopies.admits(from, message)
         || (message.fromGeneration() > metadata.version() && awaitsOwnReplica())) {
       return false;
@@ -80,7 +82,12 @@ public final class NodeState {
 
   /** Whether it may confirm a map, and take commands and appends. */
   public boolean mayServe() {
-    return retirement.hasPassed();
+    return node.facts().mayServe(node.nanos());
+  }
+
+  /** Call it whenever the {@link RetirementCheck} has heard anything. */
+  private void publishServing() {
+    node.facts().setServesFrom(retirement.passesAt());
   }
 
   /**
@@ -126,6 +133,7 @@ public final class NodeState {
   public void onLoaded() {
     if (metadata.version() > 0) {
       retirement.onRestarted();
+      publishServing();
     }
   }
 
@@ -135,6 +143,7 @@ public final class NodeState {
 
   public void onMetadataChanged() {
     retirement.onMetadataChanged();
+    publishServing();
   }
 
   /** The metadata has given way to another history. */
@@ -145,6 +154,7 @@ public final class NodeState {
 
   public void onControllerMoved(int leader, PeerMessage.Update later) {
     retirement.onControllerMoved(leader, later);
+    publishServing();
   }
 
   /** At each tick, once the metadata has followed the node's own replica of the controller. */

@@ -63,12 +63,12 @@ public final class RetirementCheck {
     return fork == null;
   }
 
-  /** Whether it may confirm a map, and take commands and appends. */
-  public boolean hasPassed() {
-    return fork == null && node.nanos() >= waitUntil;
+  /** From when the node may confirm a map, and take commands and appends. */
+  long passesAt() {
+    return fork == null ? waitUntil : Long.MAX_VALUE;
   }
 
-  public boolean hasFailed() {
+  boolean hasFailed() {
     return fork != null;
   }
 

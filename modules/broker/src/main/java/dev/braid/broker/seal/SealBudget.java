@@ -4,15 +4,15 @@ import dev.braid.protocol.TokenBucket;
 import dev.braid.protocol.port.Clock;
 
 /**
- * Limits a whole node's attempts at the seals that may be called off. Each attempt costs other logs
- * two commits, and they are called off most when the cluster is short of time.
+ * Limits a loop's share of its node's attempts at the seals that may be called off. Each attempt
+ * costs other logs two commits, and they are called off most when the cluster is short of time.
  *
  * <p>Merges that fail must not delay relief, so each has its own circuit breaker. A split for heat
  * needs none, since it is never called off.
  */
 public record SealBudget(Breaker shedding, Breaker merging) {
-  public SealBudget(Clock clock) {
-    this(new Breaker(clock), new Breaker(clock));
+  public SealBudget(Clock clock, int shares) {
+    this(new Breaker(clock, shares), new Breaker(clock, shares));
   }
 
   /** Allows many attempts while they succeed. Once all fail, it allows one now and then. */
@@ -25,13 +25,17 @@ public record SealBudget(Breaker shedding, Breaker merging) {
     private static final long MEMORY_NANOS = 6 * Clock.SECOND;
 
     private final Clock clock;
-    private final TokenBucket attempts = new TokenBucket(REFILL_NANOS, BURST);
-    private final TokenBucket trials = new TokenBucket(TRIAL_NANOS, 1);
+    private final long memoryNanos;
+    private final TokenBucket attempts;
+    private final TokenBucket trials;
     private long sealedAt = Long.MIN_VALUE;
     private long failingUntil = Long.MIN_VALUE;
 
-    private Breaker(Clock clock) {
+    private Breaker(Clock clock, int shares) {
       this.clock = clock;
+      this.attempts = new TokenBucket(shares * REFILL_NANOS, Math.ceilDiv(BURST, shares));
+      this.trials = new TokenBucket(shares * TRIAL_NANOS, 1);
+      this.memoryNanos = shares * MEMORY_NANOS;
     }
 
     boolean hasRoom() {
@@ -53,7 +57,7 @@ public record SealBudget(Breaker shedding, Breaker merging) {
         sealedAt = clock.nanos();
         failingUntil = Long.MIN_VALUE;
       } else if (sealedAt < beganAt) {
-        failingUntil = clock.nanos() + MEMORY_NANOS;
+        failingUntil = clock.nanos() + memoryNanos;
       }
     }
   }

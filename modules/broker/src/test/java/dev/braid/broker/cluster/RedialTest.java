@@ -50,7 +50,15 @@ class RedialTest {
     metadata.apply(new Change.LogPlaced(1, List.of(new ReplicaId(1, 1), new ReplicaId(2, 1))));
     Host host = new Host(loop, (to, listener) -> dial(to, listener, refusing), new Random(1));
     Peers peers =
-        new Peers(host, node(1), List.of(), metadata, new ClusterClock(loop, 1), _ -> {}, _ -> {});
+        new Peers(
+            host,
+            node(1),
+            List.of(),
+            metadata,
+            new ClusterClock(loop, 1),
+            new NodeFacts(node(1), metadata),
+            _ -> {},
+            _ -> {});
     for (int step = 0; step < 10 * SECONDS; step++) {
       for (int id = NODES; id > 1; id--) {
         peers.send(id, message);

@@ -59,6 +59,11 @@ public final class Machine {
     return new Host(process, process, dice.fork());
   }
 
+  /** See {@link World#withLogLoops}. */
+  public int logLoops() {
+    return world.logLoops();
+  }
+
   /** Makes the running process accept connections. */
   public void listen(Connection.Listener listener) {
     process.listen(listener);

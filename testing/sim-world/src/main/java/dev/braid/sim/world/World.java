@@ -35,6 +35,7 @@ public final class World {
   private long steps;
   private long stepLimit = STEPS_PER_MILLISECOND;
   private long trace;
+  private int logLoops;
 
   public World(long seed) {
     this.seed = seed;
@@ -43,27 +44,38 @@ public final class World {
   }
 
   /**
-   * For a scripted test. Set the property {@code braid.seed} to try another seed than 1, and {@code
-   * braid.narrate} to see the logs.
+   * For a scripted test. Set the property {@code braid.seed} to try another seed than 1, {@code
+   * braid.narrate} to see the logs, and {@code braid.logLoops} for {@link #withLogLoops}.
    */
   public static World scripted() {
-    return narratedIfAsked(new World(scriptSeed()));
+    return asAsked(new World(scriptSeed()));
   }
 
   /** For a scripted test that has several seeds. Each {@code braid.seed} gives it a new set. */
   public static World scripted(long seed) {
-    return narratedIfAsked(new World(seed + 1_000 * (scriptSeed() - 1)));
+    return asAsked(new World(seed + 1_000 * (scriptSeed() - 1)));
   }
 
   private static long scriptSeed() {
     return Long.getLong("braid.seed", 1);
   }
 
-  private static World narratedIfAsked(World world) {
+  private static World asAsked(World world) {
+    world.logLoops = Integer.getInteger("braid.logLoops", 0);
     if (Boolean.getBoolean("braid.narrate")) {
       world.narrateTo(System.out::println);
     }
     return world;
+  }
+
+  /** Each node that starts from now on runs its logs on so many loops, apart from its own. */
+  public World withLogLoops(int loops) {
+    logLoops = loops;
+    return this;
+  }
+
+  int logLoops() {
+    return logLoops;
   }
 
   /** The world that this thread is running, for loggers, which cannot be handed one. */

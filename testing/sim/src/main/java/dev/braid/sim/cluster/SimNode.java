@@ -5,11 +5,14 @@ import dev.braid.broker.HeapBudget;
 import dev.braid.broker.node.Broker;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.port.BufferLimits;
 import dev.braid.protocol.port.Host;
+import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.Machine;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A real broker on a simulated machine, through all its restarts. */
 public final class SimNode {
@@ -19,6 +22,7 @@ public final class SimNode {
   private Host host;
   private HeapBudget heap;
   private Broker broker;
+  private List<LateLoop> logLoops;
   private int restarts;
   private boolean stopping;
   private boolean destroyed;
@@ -56,6 +60,10 @@ public final class SimNode {
     }
     stopping = false;
     host = machine.boot();
+    logLoops =
+        Stream.generate(() -> new LateLoop(host.loop(), new Dice(host.random().nextLong())))
+            .limit(machine.logLoops())
+            .toList();
     broker =
         new Broker(
             host,
@@ -67,7 +75,9 @@ public final class SimNode {
                 log,
                 settings.tuning(),
                 heap,
-                settings.foundingFormat()));
+                settings.foundingFormat()),
+            new BufferLimits(),
+            logLoops.stream().map(it -> it.host(machine.disk())).toList());
     machine.listen(broker);
     host.loop().execute(broker::start);
   }
@@ -79,6 +89,11 @@ public final class SimNode {
       Broker running = broker;
       host.loop().execute(() -> running.stop(machine::kill));
     }
+  }
+
+  /** Logs that have loops of their own hear nothing from it for this long. */
+  public void deafenLogs(long nanos) {
+    logLoops.forEach(it -> it.deafen(nanos));
   }
 
   /** Ends it for good, disk and all. */

@@ -1,9 +1,9 @@
-package dev.braid.broker.node;
+package dev.braid.broker.replica;
 
 import dev.braid.broker.cluster.Adopted;
 import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.LaneCount;
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LogContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.TopicSizes;
 import dev.braid.broker.group.StretchReader;
@@ -41,13 +41,13 @@ import java.util.function.Predicate;
 
 /** One replica of a log of lanes: its state, and while it leads, its {@link Leader}. */
 final class LaneLog implements StateMachine, CheckedLog {
-  private final NodeContext node;
+  private final LogContext node;
   private final int id;
   private final Replica replica;
   private final MembersCheck members;
   final DigestCheck digests;
   private final WorkerRegistry registry;
-  private final NodeParts parts;
+
   private final RewriteBudget rewrites;
   private final SealBudget seals;
   private final Evictions evictions = new Evictions();
@@ -64,17 +64,16 @@ final class LaneLog implements StateMachine, CheckedLog {
   private int firstTerm = Integer.MAX_VALUE;
 
   LaneLog(
-      NodeContext node,
+      LogContext node,
       ReplicaContext context,
       Function<StateMachine, Replica> replicas,
       WorkerRegistry registry,
-      NodeParts parts,
       RewriteBudget rewrites,
       SealBudget seals) {
     this.node = node;
     this.id = context.log();
     this.registry = registry;
-    this.parts = parts;
+
     this.rewrites = rewrites;
     this.seals = seals;
     this.lanes = new Lanes(id, new byte[0], Format.CURRENT);
@@ -179,7 +178,7 @@ final class LaneLog implements StateMachine, CheckedLog {
       firstTerm = replica.leader() == Ids.NO_NODE ? firstTerm : Math.min(firstTerm, replica.term());
       if (entry.point().term() >= firstTerm && lanes.openSegment().savedCount() != saved) {
         unusedSince = Optional.empty();
-        parts.beatSoon();
+        node.peers().beatSoon();
       }
     }
   }
@@ -263,7 +262,7 @@ final class LaneLog implements StateMachine, CheckedLog {
 
   @Override
   public Leave leaveToServe() {
-    if (members.review(parts.reads, parts.contact.isAnswered())) {
+    if (members.review()) {
       return Leave.GIVEN;
     }
     return members.isOverdue() ? Leave.OVERDUE : Leave.AWAITED;
@@ -291,12 +290,11 @@ final class LaneLog implements StateMachine, CheckedLog {
         new Leader(
             context,
             registry,
-            parts,
             seals,
             () -> node.metadata().routing().toLeader(id, Optional.of(replica)));
     leader.mayHaveAnOldCatalog = members::mayHaveAnOldCatalog;
     leader.start();
-    parts.beatSoon();
+    node.peers().beatSoon();
   }
 
   @Override

@@ -1,6 +1,6 @@
-package dev.braid.broker.node;
+package dev.braid.broker.replica;
 
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LogContext;
 import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Lanes;
@@ -25,13 +25,13 @@ import org.slf4j.LoggerFactory;
 final class DigestCheck {
   private static final Logger LOG = LoggerFactory.getLogger(DigestCheck.class);
 
-  private final NodeContext node;
+  private final LogContext node;
   private final ReplicaContext context;
 
   /** The last of each voter, this one included. */
   private final Map<ReplicaId, LogMessage.Digest> latest = new TreeMap<>();
 
-  DigestCheck(NodeContext node, ReplicaContext context) {
+  DigestCheck(LogContext node, ReplicaContext context) {
     this.node = node;
     this.context = context;
   }

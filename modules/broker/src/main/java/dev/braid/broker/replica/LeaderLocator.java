@@ -1,12 +1,11 @@
-package dev.braid.broker.node;
+package dev.braid.broker.replica;
 
 import dev.braid.broker.cluster.Client;
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LogContext;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
-import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,41 +21,40 @@ final class LeaderLocator {
 
   private record Asker(Client client, long until) {}
 
-  private final NodeContext node;
-  private final Replicas replicas;
+  private final LogContext node;
+  private final HostedLogs logs;
+  private final int mostAskers;
   private final Map<Integer, ArrayDeque<Asker>> askers = new TreeMap<>();
   private int count;
 
-  LeaderLocator(NodeContext node, Replicas replicas) {
+  LeaderLocator(LogContext node, HostedLogs logs, int shares) {
+    this.mostAskers = MOST_ASKERS / shares;
     this.node = node;
-    this.replicas = replicas;
+    this.logs = logs;
   }
 
   void onLocate(Client client, int log) {
-    Routes routes = replicas.routeTo(log);
+    Routes routes = logs.routeTo(log);
     client.send(new Reply.Located(routes));
     watch(client, log, routes);
   }
 
   /**
-   * If another node leads the append's log, now or soon, its producer is told unasked. The append
-   * has been relayed all the same, since this node's news may be the older.
+   * If another node leads the log, now or soon, a producer whose append for it was relayed to that
+   * silent node is told unasked. It has been relayed all the same, since this node's news may be
+   * the older.
    */
-  void onRelayedToSilentNode(Client client, Request.Relay relay) {
-    if (Request.CODEC.decode(relay.request()) instanceof Request.Appends appends
-        && appends.first().sequence() == appends.first().floor()) {
-      int log = Ids.logOf(appends.first().lane());
-      Routes routes = replicas.routeTo(log);
-      if (leaderIn(routes) == relay.node() || leaderIn(routes) == Ids.NO_NODE) {
-        watch(client, log, routes);
-      } else {
-        client.send(new Reply.Located(routes));
-      }
+  void onRelayedToSilentNode(Client client, int log, int silent) {
+    Routes routes = logs.routeTo(log);
+    if (leaderIn(routes) == silent || leaderIn(routes) == Ids.NO_NODE) {
+      watch(client, log, routes);
+    } else {
+      client.send(new Reply.Located(routes));
     }
   }
 
   private void watch(Client client, int log, Routes routes) {
-    if (count < MOST_ASKERS && !routes.logs().isEmpty()) {
+    if (count < mostAskers && !routes.logs().isEmpty()) {
       if (askers.putIfAbsent(log, new ArrayDeque<>()) == null) {
         node.loop().schedule(POLL_NANOS, () -> poll(log, leaderIn(routes)));
       }
@@ -66,7 +64,7 @@ final class LeaderLocator {
   }
 
   private void poll(int log, int known) {
-    Routes routes = replicas.routeTo(log);
+    Routes routes = logs.routeTo(log);
     boolean news = leaderIn(routes) != known && leaderIn(routes) != Ids.NO_NODE;
     ArrayDeque<Asker> waiting = askers.get(log);
     while (!waiting.isEmpty() && (news || node.nanos() >= waiting.peek().until)) {

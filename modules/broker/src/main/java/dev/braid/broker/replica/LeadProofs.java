@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.replica;
 
 import dev.braid.broker.lane.Batch;
 import dev.braid.broker.lead.LeaderContext;

@@ -1,10 +1,12 @@
-package dev.braid.broker.node;
+package dev.braid.broker.replica;
 
 import dev.braid.broker.access.OpenCommands;
 import dev.braid.broker.cluster.Adopted;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.LogLoads;
+import dev.braid.broker.cluster.NodeFacts;
+import dev.braid.broker.cluster.Outbox;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Tenant;
 import dev.braid.broker.group.DeliveryManager;
@@ -66,16 +68,17 @@ final class Leader {
   Leader(
       LeaderContext context,
       WorkerRegistry registry,
-      NodeParts parts,
       SealBudget seals,
       Supplier<Routes> leaderHint) {
+    NodeFacts facts = context.node().facts();
+    Outbox outbox = context.node().peers();
     Meters meters = new Meters(context.node().loop(), context.tuning());
     this.context = context;
     this.delay = meters.delay();
     this.deliveries =
         new DeliveryManager(context, registry, meters::messagesPerSecond, this::afterACommit);
     this.planner =
-        new SealPlanner(context, meters, deliveries, seals, parts.contact::loads, parts::beatSoon);
+        new SealPlanner(context, meters, deliveries, seals, facts::loads, outbox::beatSoon);
     this.intake =
         new Intake(
             context, meters, planner, leaderHint, deliveries::onTraced, deliveries::readLane);
@@ -86,7 +89,7 @@ final class Leader {
     this.exports = new WatermarkExports(context);
     this.imports = new WatermarkImports(context, intake.nameQuota()::isBelowCeiling);
     this.housekeeper =
-        new Housekeeper(context, parts.state.gate()::saved, deliveries::arrearsOf, parts::beatSoon);
+        new Housekeeper(context, facts::saved, deliveries::arrearsOf, outbox::beatSoon);
   }
 
   void start() {

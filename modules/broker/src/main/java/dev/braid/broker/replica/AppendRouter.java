@@ -1,9 +1,8 @@
-package dev.braid.broker.node;
+package dev.braid.broker.replica;
 
 import dev.braid.broker.cluster.Client;
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LogContext;
 import dev.braid.broker.intake.ArrivingFrame;
-import dev.braid.broker.recovery.NodeState;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.AppendsReader;
@@ -12,6 +11,7 @@ import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * Passes an append to its log's leader, if that is this node, and otherwise says who is. During an
@@ -29,25 +29,28 @@ final class AppendRouter {
     }
   }
 
-  private final NodeContext node;
-  private final Replicas replicas;
-  private final NodeState state;
+  private final LogContext node;
+  private final HostedLogs logs;
+  private final long mostWaitingBytes;
   private final Map<Integer, ArrayDeque<Held>> waiting = new TreeMap<>();
   private long waitingBytes;
 
-  AppendRouter(NodeContext node, Replicas replicas, NodeState state) {
-    this.state = state;
+  AppendRouter(LogContext node, HostedLogs logs, int shares) {
+    this.mostWaitingBytes = WAITING_BYTES / shares;
     this.node = node;
-    this.replicas = replicas;
+    this.logs = logs;
   }
 
-  void onAppends(Client client, Request.Appends appends) {
+  /** Takes those for some logs. Other loops read the same frame for the rest. */
+  void onAppends(Client client, Request.Appends appends, IntPredicate taken) {
     AppendsReader in = appends.reader();
     ArrivingFrame frame = new ArrivingFrame(client, in);
     for (boolean more = in.next(); more; ) {
       int log = Ids.logOf(in.lane());
-      if ((waiting.containsKey(log) || isElecting(log))
-          && waitingBytes <= node.buffers().of(WAITING_BYTES)) {
+      if (!taken.test(log)) {
+        more = in.next();
+      } else if ((waiting.containsKey(log) || isElecting(log))
+          && waitingBytes <= node.buffers().of(mostWaitingBytes)) {
         hold(client, log, in.copy());
         more = in.next();
       } else {
@@ -82,15 +85,15 @@ final class AppendRouter {
 
   /** Null unless this node leads the log, and may take appends. */
   private Leader leaderOf(int log) {
-    return state.mayServe() ? replicas.leaderOf(log) : null;
+    return node.facts().mayServe(node.nanos()) ? logs.leaderOf(log) : null;
   }
 
   /** Whether it has a replica of the log, and can neither take an append nor say who would. */
   private boolean isElecting(int log) {
-    if (leaderOf(log) != null || replicas.laneLog(log).isEmpty()) {
+    if (leaderOf(log) != null || logs.laneLog(log).isEmpty()) {
       return false;
     }
-    int leader = LeaderLocator.leaderIn(replicas.routeTo(log));
+    int leader = LeaderLocator.leaderIn(logs.routeTo(log));
     return leader == Ids.NO_NODE || leader == node.id();
   }
 
@@ -102,7 +105,7 @@ final class AppendRouter {
     if (leader != null) {
       return leader.onAppends(frame);
     }
-    frame.client().send(in.refused(new Refusal.NotLeader(replicas.routeTo(log))));
+    frame.client().send(in.refused(new Refusal.NotLeader(logs.routeTo(log))));
     return in.next();
   }
 }

@@ -1,4 +1,4 @@
-package dev.braid.broker.node;
+package dev.braid.broker.replica;
 
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;

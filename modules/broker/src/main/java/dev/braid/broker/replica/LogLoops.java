@@ -1,0 +1,327 @@
+package dev.braid.broker.replica;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.LinearizableReads;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.Tenant;
+import dev.braid.broker.cluster.TopicSizes;
+import dev.braid.log.Standing;
+import dev.braid.log.store.RewriteBudget;
+import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.wire.AppendsReader;
+import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.Result;
+import dev.braid.protocol.wire.Ticket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
+
+/**
+ * A node's handle on the loops that its replicas run on. Each call is a message, and each callback
+ * comes on the node's loop: at once, or at any later time.
+ *
+ * <p>The node's own loop has the controller's replica, and answers workers' statuses. It has the
+ * logs of lanes too, unless there are other loops for those.
+ */
+public final class LogLoops {
+  private static final IntPredicate EVERY_LOG = _ -> true;
+
+  private final NodeContext node;
+  private final LoopLink own;
+
+  /** The node's own comes first. */
+  private final List<LoopLink> links = new ArrayList<>();
+
+  /** A log never moves, so a replica is closed before the next one opens its folder. */
+  private final Int2ObjectHashMap<LoopLink> byLog = new Int2ObjectHashMap<>();
+
+  private long fences;
+  private long stateBytes;
+
+  /**
+   * Call it before the node's metadata or facts first change.
+   *
+   * @param processId differs from that of any other process
+   */
+  public LogLoops(
+      NodeContext node,
+      List<LogHost> hosts,
+      long processId,
+      LinearizableReads reads,
+      Runnable beatSoon) {
+    this.node = node;
+    RewriteBudget rewrites = new RewriteBudget();
+    int count = Math.max(1, hosts.size());
+    own =
+        new LoopLink(
+            node,
+            Optional.empty(),
+            new LogLoop.Shares(count, rewrites, processId),
+            reads,
+            beatSoon);
+    links.add(own);
+    for (LogHost host : hosts) {
+      var shares = new LogLoop.Shares(count, rewrites.forAnotherLoop(), processId + links.size());
+      links.add(new LoopLink(node, Optional.of(host), shares, reads, beatSoon));
+    }
+  }
+
+  /** For a replica of that log that is about to be opened. */
+  public LogHandle newHandle(int log) {
+    if (log != Ids.CONTROLLER_LOG && links.size() > 1 && !byLog.containsKey(log)) {
+      byLog.put(log, links.get(1 + byLog.size() % (links.size() - 1)));
+    }
+    return new LogHandle(this, linkOf(log));
+  }
+
+  private LoopLink linkOf(int log) {
+    return byLog.getOrDefault(log, own);
+  }
+
+  /** The frame must have been validated. It is not copied: each loop reads its own logs' part. */
+  public void onAppends(Client client, Request.Appends appends) {
+    if (links.size() == 1) {
+      own.direct().appends.onAppends(client, appends, EVERY_LOG);
+      return;
+    }
+    IntHashSet logs = new IntHashSet();
+    for (AppendsReader each = appends.reader(); each.next(); ) {
+      logs.add(Ids.logOf(each.lane()));
+    }
+    for (LoopLink link : links) {
+      IntHashSet its = logsOn(link, logs);
+      if (its != null) {
+        Client asker = link.onLoop(client);
+        link.tell(it -> it.appends.onAppends(asker, appends, its::contains));
+      }
+    }
+  }
+
+  /** Null if there are none. */
+  private IntHashSet logsOn(LoopLink link, IntHashSet logs) {
+    IntHashSet its = null;
+    for (var each = logs.iterator(); each.hasNext(); ) {
+      int log = each.nextValue();
+      if (linkOf(log) == link) {
+        its = its == null ? new IntHashSet() : its;
+        its.add(log);
+      }
+    }
+    return its;
+  }
+
+  public void onLocate(Client client, int log) {
+    Client asker = linkOf(log).onLoop(client);
+    linkOf(log).tell(it -> it.locator.onLocate(asker, log));
+  }
+
+  /** A client's append for that log has been relayed to a node that is silent. */
+  public void onRelayedToSilentNode(Client client, int log, int silent) {
+    Client asker = linkOf(log).onLoop(client);
+    linkOf(log).tell(it -> it.locator.onRelayedToSilentNode(asker, log, silent));
+  }
+
+  public void onStatus(Client client, Request.Status status) {
+    for (LoopLink link : links) {
+      Client worker = link.onLoop(client);
+      link.tell(it -> it.workers.onStatus(worker, status));
+    }
+  }
+
+  /** A worker's progress, return or failure under that grant. The status says who it is. */
+  public void onReport(Request.Status worker, long grant, Request report) {
+    linkOf(Ids.logOf(grant)).tell(it -> it.onReport(worker, grant, report));
+  }
+
+  /** The worker is in a call under a grant that nobody leases to it. */
+  public void onCall(Request.Status worker, long grant) {
+    tellAll(it -> it.workers.onCall(worker, grant));
+  }
+
+  /**
+   * @param unknownOutcome what is logged of a command if its leader is deposed
+   */
+  public void perform(
+      Operation.OnLane operation,
+      Optional<Ticket> ticket,
+      Tenant tenant,
+      String unknownOutcome,
+      Consumer<Result> done) {
+    LoopLink link = linkOf(Ids.logOf(operation.lane()));
+    Consumer<Result> answer = link.onNode(done);
+    link.tell(it -> it.calls.perform(operation, ticket, tenant, unknownOutcome, answer));
+  }
+
+  public void onPeerMessage(int from, PeerMessage.ToLeader message) {
+    linkOf(message.log())
+        .tell(it -> it.withLeader(message.log(), leader -> leader.onPeerMessage(from, message)));
+  }
+
+  public void onCopierQuestion(PeerMessage.ToLeader question, Consumer<PeerMessage> reply) {
+    LoopLink link = linkOf(question.log());
+    Consumer<PeerMessage> answer = link.unlessFenced(reply);
+    link.tell(
+        it -> it.withLeader(question.log(), leader -> leader.onCopierQuestion(question, answer)));
+  }
+
+  public void onCopierAnswer(PeerMessage.CopierAnswer answer) {
+    tellReplicas(it -> it.onCopierAnswer(answer));
+  }
+
+  public void onHung(PeerMessage.Hung hung) {
+    linkOf(Ids.logOf(hung.lane())).tell(it -> it.workers.onHung(hung));
+  }
+
+  public void onReadFor(int from, PeerMessage.ReadFor read) {
+    int log = Ids.logOf(read.request().lane());
+    linkOf(log).tell(it -> it.logs.laneLog(log).ifPresent(lanes -> lanes.readFor(from, read)));
+  }
+
+  /** Or it has been saved. */
+  public void onMetadataChanged() {
+    tellAll(it -> it.logs.leaders().forEach(Leader::onMetadataChanged));
+  }
+
+  /** That node has refused a connection. */
+  public void onRefused(int peer) {
+    tellReplicas(it -> it.replica.onRefused(peer));
+  }
+
+  /** Call it before any frame of that node's new disk is passed on. */
+  public void onDiskReplaced(int peer) {
+    tellReplicas(it -> it.replica.onDiskReplaced(peer));
+  }
+
+  /** Call it just as the node takes a new incarnation: no sooner, and no later. */
+  public void distrust() {
+    links.forEach(link -> fence(link, it -> it.logs.forEach(log -> log.replica.distrust())));
+  }
+
+  /** Nothing that the logs have made until they hear this reaches a peer or the controller. */
+  public void fenceAll() {
+    links.forEach(link -> fence(link, _ -> {}));
+  }
+
+  void fence(LoopLink link, Consumer<LogLoop> message) {
+    fences++;
+    link.fence(message);
+  }
+
+  public void vouch() {
+    tellReplicas(it -> it.replica.vouch());
+  }
+
+  public void setStanding(Standing standing, int peersDelayMillis) {
+    tellReplicas(it -> it.replica.setStanding(standing));
+    tellAll(
+        it -> it.logs.leaders().forEach(leader -> leader.setStanding(standing, peersDelayMillis)));
+  }
+
+  public void tick() {
+    links.forEach(LoopLink::tick);
+  }
+
+  /** Calls back with what each replica was, once all have stopped. */
+  public void closeAll(Consumer<List<NodeReport.OfReplica>> closed) {
+    fenceAll();
+    askAll(it -> it.logs.closeAll(), all -> closed.accept(join(all, it -> it)));
+  }
+
+  /** Runs the task once every loop has heard all that it was told, and the node their events. */
+  public void afterAll(Runnable task) {
+    askAll(_ -> true, _ -> task.run());
+  }
+
+  /** The latest that the replicas have published, which may be a tick old. */
+  public List<LogSummary> summaries() {
+    return join(links, LoopLink::summaries);
+  }
+
+  /**
+   * The news is as of the present metadata. If a fence comes before it does, it is dropped.
+   *
+   * @param diskHungNanos for how long the node's own folder has been waiting for the disk
+   */
+  public void askForNews(long diskHungNanos, Consumer<LogNews> done, Runnable dropped) {
+    long before = fences;
+    askAll(
+        it -> it.reports.news(diskHungNanos),
+        all -> {
+          if (fences == before) {
+            done.accept(LogNews.join(all));
+          } else {
+            dropped.run();
+          }
+        });
+  }
+
+  /** Adds up each topic's bytes, for the {@link NodeFacts}. */
+  public void countTopicSizes() {
+    askAll(
+        it -> it.reports.topicSizes(),
+        all -> {
+          TopicSizes sum = new TopicSizes();
+          all.forEach(sum::addAll);
+          node.facts().setTopicSizes(sum);
+        });
+  }
+
+  public void askForQuotas(Consumer<List<NodeReport.OfQuota>> done) {
+    askAll(it -> it.reports.quotas(), all -> done.accept(join(all, it -> it)));
+  }
+
+  /**
+   * About how much heap the committed state takes, and will while a checkpoint is saved. It is as
+   * the loops last answered, and they are asked again.
+   */
+  public long stateBytes() {
+    askAll(
+        it -> it.reports.stateBytes(), all -> stateBytes = all.stream().mapToLong(it -> it).sum());
+    return stateBytes;
+  }
+
+  public void askForReport(Consumer<LogReport> done) {
+    askAll(it -> it.reports.report(), all -> done.accept(LogReport.join(all)));
+  }
+
+  /** The same at once, for a simulator: all the loops must run on the caller's thread. */
+  public LogReport peek() {
+    return LogReport.join(links.stream().map(it -> it.direct().reports.report()).toList());
+  }
+
+  private void tellAll(Consumer<LogLoop> message) {
+    links.forEach(link -> link.tell(message));
+  }
+
+  private void tellReplicas(Consumer<HostedLog> message) {
+    tellAll(it -> it.logs.forEach(message));
+  }
+
+  private <T> void askAll(Function<LogLoop, T> question, Consumer<List<T>> done) {
+    List<T> answers = new ArrayList<>(links.size());
+    for (LoopLink link : links) {
+      link.ask(
+          question,
+          answer -> {
+            answers.add(answer);
+            if (answers.size() == links.size()) {
+              done.accept(answers);
+            }
+          });
+    }
+  }
+
+  static <T, R> List<R> join(List<T> all, Function<T, List<R>> part) {
+    return all.size() == 1
+        ? part.apply(all.getFirst())
+        : all.stream().flatMap(it -> part.apply(it).stream()).toList();
+  }
+}

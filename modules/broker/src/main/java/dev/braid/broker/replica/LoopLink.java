@@ -1,0 +1,225 @@
+package dev.braid.broker.replica;
+
+import dev.braid.broker.cluster.Client;
+import dev.braid.broker.cluster.ClockCopy;
+import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.LinearizableReads;
+import dev.braid.broker.cluster.LogContext;
+import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.NodeFacts;
+import dev.braid.broker.cluster.Outbox;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.log.Marks;
+import dev.braid.protocol.codec.ClusterFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The two queues between a node and one {@link LogLoop}. On the node's own loop they are calls.
+ *
+ * <p>The node puts its incarnation and its history on a frame as it sends it. So a frame that a log
+ * made before it heard of a {@linkplain #fence fence} would pass for a later one, and is dropped.
+ */
+final class LoopLink {
+  private final NodeContext node;
+  private final LinearizableReads reads;
+  private final Runnable beatSoon;
+  private final LogHost host;
+  private final boolean isNodesOwn;
+
+  /** Only the tasks that are posted to it may touch it, and what it has. */
+  private final LogLoop loop;
+
+  private final ClusterFormat loopsFormat;
+
+  /** Null on the node's own loop, which reads the node's. */
+  private final ClockCopy loopsClock;
+
+  // The node's.
+  private int formatToldToLoop;
+  private int unheardFences;
+  private List<LogSummary> summaries = List.of();
+  private boolean awaitsSummaries;
+
+  // The loop's.
+  private int formatToldToNode;
+
+  /** With no host, its logs run on the node's own loop, and read the node's own state. */
+  LoopLink(
+      NodeContext node,
+      Optional<LogHost> apart,
+      LogLoop.Shares shares,
+      LinearizableReads reads,
+      Runnable beatSoon) {
+    this.node = node;
+    this.isNodesOwn = apart.isEmpty();
+    this.reads = reads;
+    this.beatSoon = beatSoon;
+    this.host =
+        apart.orElseGet(
+            () -> new LogHost(node.host(), node.disk(), Runnable::run, Runnable::run, it -> it));
+    this.loopsClock =
+        isNodesOwn
+            ? null
+            : new ClockCopy(host.host().loop(), era -> back(() -> node.clock().onEra(era)));
+    LogContext context = isNodesOwn ? sharedContext() : copiedContext();
+    this.loopsFormat = context.format();
+    this.loop = new LogLoop(context, shares, isNodesOwn);
+  }
+
+  private LogContext sharedContext() {
+    return new LogContext(
+        node.host(),
+        node.settings(),
+        node.disk(),
+        node.marks(),
+        node.metadata(),
+        new ToNode(),
+        node.clock(),
+        node.buffers(),
+        node.facts());
+  }
+
+  private LogContext copiedContext() {
+    ClusterMetadata metadata = new ClusterMetadata();
+    NodeFacts facts = new NodeFacts(node.settings().self(), metadata);
+    node.metadata().copies().add(metadata, this::post);
+    node.facts().copies().add(facts, this::post);
+    return new LogContext(
+        host.host(),
+        node.settings(),
+        node.disk().beside(host.disk()),
+        new Marks(),
+        metadata,
+        new ToNode(),
+        loopsClock,
+        node.buffers(),
+        facts);
+  }
+
+  void tell(Consumer<LogLoop> message) {
+    if (isNodesOwn) {
+      message.accept(loop);
+    } else {
+      post(() -> message.accept(loop));
+    }
+  }
+
+  /** The answer comes on the node's loop. */
+  <T> void ask(Function<LogLoop, T> question, Consumer<T> answer) {
+    tell(it -> onNode(answer).accept(question.apply(it)));
+  }
+
+  /** Tells the loop, and sends none of its frames until it has heard. */
+  void fence(Consumer<LogLoop> message) {
+    unheardFences++;
+    tell(
+        it -> {
+          back(() -> unheardFences--);
+          message.accept(it);
+        });
+  }
+
+  /** For the loop to call, in place of a callback of the node's. */
+  <T> Consumer<T> onNode(Consumer<T> callback) {
+    return value -> back(() -> callback.accept(value));
+  }
+
+  /** The same for a reply to a peer, which a fence drops. */
+  Consumer<PeerMessage> unlessFenced(Consumer<PeerMessage> send) {
+    return message -> backUnlessFenced(() -> send.accept(message));
+  }
+
+  /** For the loop to use, in place of the node's. */
+  Client onLoop(Client client) {
+    return host.clients().apply(client);
+  }
+
+  /** The last that the loop has published. It is asked for more, unless it is yet to answer. */
+  List<LogSummary> summaries() {
+    if (!awaitsSummaries) {
+      awaitsSummaries = true;
+      ask(
+          it -> it.reports.summaries(),
+          latest -> {
+            awaitsSummaries = false;
+            summaries = latest;
+          });
+    }
+    return summaries;
+  }
+
+  /** It follows the statuses that were read before it, so a worker's silence is the node's view. */
+  void tick() {
+    if (!isNodesOwn) {
+      int era = node.clock().era();
+      long offsetMillis = node.clock().offsetMillis();
+      post(() -> loopsClock.set(era, offsetMillis));
+    }
+    long clientWaitNanos = node.loop().clientWaitNanos();
+    tell(it -> it.tick(clientWaitNanos));
+  }
+
+  /** Only on the thread that the loop runs on. */
+  LogLoop direct() {
+    return loop;
+  }
+
+  /** Either side may find that the cluster's format was raised. That goes ahead of what follows. */
+  private void post(Runnable task) {
+    int format = node.format().get();
+    if (format != formatToldToLoop) {
+      formatToldToLoop = format;
+      host.toLogs().execute(() -> loopsFormat.raiseTo(format));
+    }
+    host.toLogs().execute(task);
+  }
+
+  private void back(Runnable task) {
+    int format = loopsFormat.get();
+    if (format != formatToldToNode) {
+      formatToldToNode = format;
+      host.toNode().execute(() -> node.format().raiseTo(format));
+    }
+    host.toNode().execute(task);
+  }
+
+  private void backUnlessFenced(Runnable send) {
+    back(
+        () -> {
+          if (unheardFences == 0) {
+            send.run();
+          } else {
+            node.marks().hit("node.late_frame_dropped");
+          }
+        });
+  }
+
+  private final class ToNode implements Outbox {
+    @Override
+    public void send(int to, PeerMessage message) {
+      if (isNodesOwn) {
+        node.peers().send(to, message);
+      } else {
+        backUnlessFenced(() -> node.peers().send(to, message));
+      }
+    }
+
+    @Override
+    public void sendToLeader(PeerMessage.ToLeader message) {
+      backUnlessFenced(() -> node.peers().sendToLeader(message));
+    }
+
+    @Override
+    public void beatSoon() {
+      back(beatSoon);
+    }
+
+    @Override
+    public void awaitCurrentMetadata(Runnable proceed, Runnable giveUp) {
+      back(() -> reads.await(() -> post(proceed), () -> post(giveUp)));
+    }
+  }
+}
