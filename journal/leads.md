@@ -53,6 +53,5 @@ None of these was traced or shown.
 - Writes waited 5.5 to 7.5 s in a sale beside one full disk, with lanes of 80 messages. Pacing is suspected.
 - A `--key` bookmark may wrongly say that the cluster has gone back, after a merge whose ancestors' ends are unknown.
 - Another mirror's copier that joins again during a switch may stall it behind the fence. A mirror that is overtaken there is told to start again, which a fenced source may not allow.
-- A silent standby is replaced after 2 s, but Python holds its first batch for only 1 s.
 - A gateway may blame a worker's link when another worker of its process holds the interpreter's lock.
 - `ProgramSink.kill` lists the descendants of a process that may have ended, and whose ID may be in use again.

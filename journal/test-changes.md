@@ -1397,3 +1397,10 @@ No second reader has seen these:
 | The simulator's seeds (`SystemScenario.firstFormat`) | Two thirds of them began in format 4. Of those, the odd ones now begin in format 5, which every released cluster is in while it rolls. No draw changed | |
 | `LastReleaseIT` | Rolls from fb4bf858 in format 5, and not from a5a6928b in format 4 | |
 - Since [nothing is presumed](unproved-rows.md), `SkippedRowsTest`, `ProvedDuplicatesTest`, `SpareNamesTest` and `DisagreeingCopiesTest` want "unproved" where they wanted a presumed duplicate, or "unknown" under `replaying`. The test of a copy of a copy wants its gap reported, and no longer filled in. The marked tests of two limits now assert the true answers. `copies/Replay.java` goes on past an unproved row.
+## Vouchers without standbys
+
+No second reader has seen these.
+
+- `starved-handler-has-no-standby` wanted exactly one standby, and could not set up without it. It now restarts, in turn, every other node to which the worker or its child has a stream. That is two restarts, so its call takes 60 s, not 40. With fb4bf858's client it still restarts the one standby, and ends with 1.
+- `clients/test` no longer wants a standby before the first call. In its place, in each language, a call that starves its client for good must be vouched for at one address, though the first seven vouchers are refused.
+- Its tests of a seek, of `unleased` and of a slow event loop stay, without `standby`. The second no longer wants a call under 100 ms vouched for, which only a standby needed. `late-starved-call-is-vouched-too-late` shows that case on real nodes.

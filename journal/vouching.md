@@ -25,6 +25,46 @@ A gateway that is cut off from its peers still answers its client. So its answer
 
 A gateway used to return the slices of a silent client at once. That client may only be cut off from this gateway, so those with open batches now lapse.
 
+## When a handler starves its client
+
+A handler that keeps Python's lock, or blocks Node's event loop, lets its client open no stream. So the clients opened a *standby* before the first call. But they could not replace it during a call, and opened none behind a balancer ([the bug](bugs/starved-handler-has-no-standby.md)).
+
+| option | result |
+| --- | --- |
+| Leaders keep a slice with an open batch until `handlerTimeout`, unless its worker is seen to end | Built [as a trial](trials/hold-until-timeout.patch). A lost zone stalls a sound group for the whole timeout: see below |
+| The same, only for a worker that its gateway has seen starving | Not built. It misses a gateway that dies as the call begins, and a restarted leader would have to remember it |
+| A standby on every gateway | Not built. A rolling restart still outlasts them all, and each costs a stream for ever |
+| gRPC's own retries reopen the standby, with no Python | Not built. They stop at five attempts, and at the first answer |
+| Vouch from where the handler cannot starve it | Chosen |
+
+The first was the favourite, since it deletes the most. But when a worker dies with its gateway, nobody sees it end, and a leader cannot tell it from a starved worker whose gateway died. Only something on the worker's own machine can.
+
+`python3 testing/repro/gateways/lost_zone.py CHECKOUT` kills one of three zones' node and Python worker together, under 200 sends a second. The runs alternated, on three busy cores. The timeout was the default of 30 s.
+
+| leaders | longest wait from send to call, in three runs | of 3,000 messages, waited over 5 s |
+| --- | --- | --- |
+| as they are | 3.8, 2.7 and 4.1 s | none |
+| with the trial | 30.6, 30.5 and 32.4 s | 292, 196 and 560 |
+
+The trial changes only the leader's wait. A whole version would let a worker that survives give its slices back, which does nothing for this one.
+
+### Plans
+
+At each tick, and as each call begins or ends, a worker sends its vouchers a *plan*: vouch from this time until that, unless another plan comes first. It begins at once if the gateway is in doubt, and otherwise when the next tick is overdue. It ends at the call's timeout.
+So a starved worker need do nothing. Two vouchers start, even at one address, and go from gateway to gateway as they fail. A stream lingers for 1.5 s, so that back-to-back calls do not have a gateway dial every node for each.
+
+TypeScript's vouchers run on the thread that already carried its streams. Python has no thread outside its lock, so they run in a child process, the *watchdog*, which all of a process's workers share.
+It reads plans from a pipe, and ends when that closes. So it dies with its worker, and a lost zone's slices move after one lease, as before. On Linux it does not vouch for a process that has been stopped by a signal.
+
+### Cost
+
+- The watchdog takes 32 MB resident, of which 22 MB are its own share. A worker's first call came after about 0.3 s, and after 0.12 s at best without it.
+- With one message in a call, a Python worker made 857 to 1,430 calls a second, against 555 to 1,152 before: four runs each, in turn, on busy cores. So a plan's cost is lost in the noise. The watchdog took under 0.3 s of CPU for its start and 4,000 calls. TypeScript was not timed.
+- A Python that is embedded or frozen must name an interpreter.
+- A starved call has two vouchers, where it had one. An idle worker has one stream, where it had two.
+- A Node event loop that is stuck in a call keeps its messages until `handlerTimeout`, as a Java handler does, and not for about 10 s.
+- Gateways keep `standby` and `pings_vouch_millis`, which are part of the gRPC API.
+
 ## What it does not cover
 
 - The call's result is lost with its stream, so the batch comes again, after the call has ended.

@@ -24,6 +24,8 @@ TypeScript's ran on the event loop that the handler blocks.
 
 ## Fix
 
+This was the first fix. The clients have since [replaced their standbys](starved-handler-has-no-standby.md), and the tests below in `clients/test` with them.
+
 A worker that knows several gateways opens one stream of `Vouch` as soon as it has joined, on another gateway than its own. Its requests say `standby`, and hold nothing. What vouches is their absence from a process that is alive:
 
 | client | while its handler starves it | for at most |

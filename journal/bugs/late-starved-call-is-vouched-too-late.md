@@ -37,4 +37,4 @@ Any leader's failure makes a gateway say `unleased`, so each busy Python worker'
 
 ## Test
 
-`test_a_standby_vouches_for_a_young_call_if_the_gateway_is_unleased`, in `clients/test`, and [its script](../../testing/repro/gateways/late-starved-call-is-vouched-too-late).
+`test_a_call_is_vouched_for_if_the_gateway_is_unleased`, in `clients/test`, and [its script](../../testing/repro/gateways/late-starved-call-is-vouched-too-late).

@@ -1,6 +1,6 @@
 # starved-handler-has-no-standby
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -16,7 +16,7 @@ A Python call that keeps the interpreter's lock overlaps another worker's when i
 - **Control:** the same call gives up the lock. Nothing overlaps, in one run of each trigger.
 
 It is what remains of [busy-handler-starves-its-vouchers](busy-handler-starves-its-vouchers.md), whose page foresaw it. 92b63b78 did not cause it.
-grpc.md warns that such a handler "can keep its worker from reaching any gateway but its own and the one that stands by". TypeScript was not tried.
+grpc.md warned that such a handler "can keep its worker from reaching any gateway but its own and the one that stands by". TypeScript was not tried.
 
 ## Cause
 
@@ -25,8 +25,12 @@ With one address that resolves to one, `Gateways.has_several` is false and no st
 
 ## Fix
 
-Nothing was tried, for lack of time. A standby on every listed gateway, up to three, would outlast one restart. One that is opened for a lone address too would cover a balancer, now that [a gateway refuses to stand by for its own worker](standby-shares-its-gateway.md). But the worker of a lone gateway would then be refused for ever.
+The clients have no standbys now. Their vouchers run where no handler can hold them up: in a child process in Python, and on the streams' thread in TypeScript. So they open and replace streams during a starved call, at any number of addresses.
+[The journal](../vouching.md#when-a-handler-starves-its-client) has the design, its cost, and why leaders do not simply wait for `handlerTimeout`.
+
+The nodes are unchanged. fb4bf858's clients work as they did, and still have this bug.
 
 ## Test
 
-[Its script](../../testing/repro/gateways/starved-handler-has-no-standby).
+In `clients/test`: `test_a_call_that_keeps_the_lock_is_vouched_for_at_one_address_though_vouchers_fail`, and "a call that blocks the event loop is vouched for at one address".
+[Its script](../../testing/repro/gateways/starved-handler-has-no-standby) ends with 0 by default, with `HOW=balancer` and with `STEP=0.4`, in one run of each. With fb4bf858's client it ends with 1.

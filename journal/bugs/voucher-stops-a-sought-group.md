@@ -32,4 +32,4 @@ By reading, so has a Python worker whose first call since the seek keeps the int
 
 ## Test
 
-`test_a_voucher_stands_by_before_the_first_call_and_learns_of_a_seek`, in `clients/test`, follows the ID from the gateway to `Vouch`. [Its script](../../testing/repro/gateways/voucher-stops-a-sought-group) restarts a node.
+`test_a_voucher_learns_of_a_seek`, in `clients/test`, follows the ID from the gateway to `Vouch`. [Its script](../../testing/repro/gateways/voucher-stops-a-sought-group) restarts a node.

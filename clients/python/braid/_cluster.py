@@ -10,7 +10,7 @@ import re
 import socket
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Protocol
 
@@ -102,11 +102,14 @@ class SilenceError(BraidError):
 class _Address:
     """A listed address, whose name may stand for several gateways."""
 
-    def __init__(self, listed: str) -> None:
+    def __init__(self, listed: str, resolved: Iterable[str] = ()) -> None:
         self._listed = listed
         self._host, _, self._port = listed.rpartition(":")
         self._resolving = threading.Lock()
-        self.resolved: list[str] = []
+        self.resolved = list(resolved)
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return _Address, (self._listed, self.resolved)
 
     def target(self, rounds: int) -> tuple[str, _Options]:
         """It goes by the last look-up, so that a slow resolver holds up no other name."""
@@ -140,7 +143,7 @@ class Gateways:
 
     def __init__(self, cluster: Cluster) -> None:
         _forks.require_usable_grpc()
-        self._folder = cluster.credentials
+        self._folder = cluster.credentials and cluster.credentials.absolute()
         self._addresses = [_Address(it) for it in random.sample(cluster.addresses, len(cluster.addresses))]
         self._turn = 0
         self._deniers: set[str] = set()
@@ -148,17 +151,9 @@ class Gateways:
         self.failures = 0
         """In a row. A stream that works sets it to 0."""
         self.trouble = "no gateway has answered"
-        self.latest = ""
 
     def count(self) -> int:
         return sum(max(1, len(it.resolved)) for it in self._addresses)
-
-    def has_several(self) -> bool:
-        return sum(it.gateways() for it in self._addresses) > 1
-
-    def skip(self, address: str) -> None:
-        """If that is the next."""
-        self._turn += self._target(self._turn)[0] == address
 
     def ahead(self, turns: int) -> "Gateways":
         """Another sequence, which skips so many of the gateways that this one would take next."""
@@ -171,7 +166,6 @@ class Gateways:
         """Returns when the stream has ended. Raises a BraidError unless another gateway may do better."""
         address, options = self._target(self._turn)
         self._turn += 1
-        self.latest = address
         try:
             self._call(address, options if method == "Produce" else options + _PINGS, method, stream)
         except BraidError as e:

@@ -13,7 +13,17 @@ from typing import Literal
 from . import braid_pb2 as wire
 from ._cluster import Cluster, ElapsedClock, Gateways, SilenceError, log
 from ._types import BraidError, Delivery, Message, PoisonMessageError
-from ._vouchers import DOUBT_SECONDS, SILENCE_SECONDS, SLOW_CALL_SECONDS, Vouchers
+from ._vouchers import Plan
+from ._watchdog import watchdog
+
+SILENCE_SECONDS = 2
+
+# A lease lasts for 2 s. These leave about half of that for reaching another gateway.
+DOUBT_SECONDS = 0.6
+SLOW_CALL_SECONDS = 0.1
+
+# Ticks come every 0.25 s, unless a handler keeps the interpreter's lock.
+_STARVED_SECONDS = 0.4
 
 _MOST_CAUSES = 32
 
@@ -68,13 +78,14 @@ class Member:
         self._stopping = self._aborted = False
 
     def run(self, submit: Callable[["Call"], object]) -> None:
-        while not self._stopping:
-            self._gateways.back_off()
-            stream = self._stream = _Stream(self, submit)
-            try:
-                self._gateways.run("Consume", stream)
-            finally:
-                stream.close()
+        with watchdog.running():
+            while not self._stopping:
+                self._gateways.back_off()
+                stream = self._stream = _Stream(self, submit)
+                try:
+                    self._gateways.run("Consume", stream)
+                finally:
+                    stream.close()
 
     def stop(self) -> None:
         self._stopping = True
@@ -102,7 +113,10 @@ class _Stream:
         first.join.concurrency -= len(self._hung)
         self.outbox.put(first)
         self.renewing: dict[int, wire.Batch] = {}
-        self._vouchers = Vouchers(member._gateways, member._join, self._is_in_doubt, self._is_busy_unleased, self._ages)
+        self._key = next(watchdog.keys)
+        self._opening: tuple[Gateways, bytes] | None = None
+        self._oldest_group = 0
+        self._starved_at = -inf
         self._unleased = False
         self._ticked_at = time.monotonic()
         self.closed = False
@@ -119,8 +133,7 @@ class _Stream:
         match response.WhichOneof("response"):
             case None if response.HasField("binding"):
                 self._member._join.binding.CopyFrom(response.binding)
-                self._vouchers.open(response.binding, response.secret)
-                self._heard_at = time.monotonic()
+                self._open(response)
             case None:
                 self._unleased = response.unleased
             case "batch":
@@ -136,22 +149,30 @@ class _Stream:
                     batch.begin_by_millis = response.renewal.begin_by_millis
                     self._submit(Call(self, batch))
 
+    def _open(self, first: wire.ConsumeResponse) -> None:
+        request = wire.VouchRequest(group=self._member._join.group, binding=first.binding, secret=first.secret)
+        with self._member._changed:
+            if not self.closed:
+                self._opening = self._member._gateways.ahead(0), request.SerializeToString()
+
     def _on_batch(self, batch: wire.Batch) -> None:
-        self._vouchers.oldest_group = batch.oldest_group
+        self._oldest_group = batch.oldest_group
         self._submit(Call(self, batch))
 
     def on_tick(self) -> None:
         if self._member._aborted:
             raise BraidError("CANCELLED", "the worker was cancelled")
         now = time.monotonic()
-        gap, self._ticked_at = now - self._ticked_at, now
+        gap = now - self._ticked_at
+        self._starved_at = now if gap > _STARVED_SECONDS else self._starved_at
+        self._ticked_at = now
         if gap > SILENCE_SECONDS / 2:  # The interpreter was blocked, so it has asked nothing and read nothing.
             self._heard_at = max(self._heard_at, min(now, self._heard_at + gap) - DOUBT_SECONDS)
         if gap > SILENCE_SECONDS:
             log.warning("a worker's batches may come again: its interpreter was blocked for %.1f s", gap)
         if now - self._heard_at > SILENCE_SECONDS and not self._may_be_starved():
             raise SilenceError("UNAVAILABLE", "the gateway is silent")
-        self._vouchers.start_if_needed()
+        self.tell_watchdog()
         has_more_places = any(it not in self._member._running for it in self._hung)
         if self._member._stopping or has_more_places:
             self.leave()
@@ -171,9 +192,11 @@ class _Stream:
         with member._changed:
             self.closed = True
             while self._ages() or (len(member._running) >= member._options.concurrency and not member._stopping):
-                self._vouchers.start_if_needed()
+                self.tell_watchdog()
                 member._changed.wait(SLOW_CALL_SECONDS)
-        self._vouchers.close()
+            if self._opening:
+                watchdog.tell(self._key, self._opening, None)
+                self._opening = None
 
     def _ages(self) -> list[float]:
         """Of the calls whose messages no other may have."""
@@ -182,13 +205,22 @@ class _Stream:
             ages = [now - began for began in member._running.values()]
         return [] if member._aborted else [it for it in ages if it < member._options.handler_timeout]
 
-    def _is_in_doubt(self) -> bool:
-        return self.closed or self._unleased or time.monotonic() - self._heard_at > DOUBT_SECONDS
+    def tell_watchdog(self) -> None:
+        """At each tick, and as each call begins or ends."""
+        with self._member._changed:
+            if self._opening:
+                watchdog.tell(self._key, self._opening, self._plan())
 
-    def _is_busy_unleased(self) -> bool:
-        """Its next call may begin at the end of a lease and keep the lock. Pings would vouch for that too late."""
-        is_busy = bool(self._ages()) or time.monotonic() - self._member._call_ended_at < DOUBT_SECONDS
-        return is_busy and self._unleased and not self.closed
+    def _plan(self) -> Plan:
+        """To vouch for slow calls if the gateway is in doubt, or once this process is too starved to know that."""
+        now, ages = time.monotonic(), self._ages()
+        if not ages:
+            return Plan(oldest_group=self._oldest_group)
+        is_in_doubt = self.closed or self._unleased or now - self._heard_at > DOUBT_SECONDS
+        is_starved = now - self._starved_at < SILENCE_SECONDS
+        doubt_at = now if is_in_doubt or is_starved else self._ticked_at + _STARVED_SECONDS
+        begin = max(doubt_at, now - max(ages) + SLOW_CALL_SECONDS)
+        return Plan(begin, now - min(ages) + self._member._options.handler_timeout, self._oldest_group)
 
 
 class Call:
@@ -203,11 +235,14 @@ class Call:
         stream, batch = self._stream, self._batch
         deliveries = [_delivery(it) for it in batch.deliveries]
         with stream._member._changed:
+            stream._member._running[self] = time.monotonic()
+            stream.tell_watchdog()  # Before the lease is checked, since it may wait.
             if stream.closed or stream.clock.now() * 1000 >= batch.begin_by_millis:
+                del stream._member._running[self]
+                stream.tell_watchdog()
                 stream.renewing[batch.id] = batch
                 stream.outbox.put(wire.ConsumeRequest(renew=batch.id))
                 return None
-            stream._member._running[self] = time.monotonic()
         return deliveries
 
     def end(self, error: BaseException | None) -> None:
@@ -225,6 +260,7 @@ class Call:
             del member._running[self]
             member._call_ended_at = time.monotonic()
             member._changed.notify()
+            self._stream.tell_watchdog()
 
 
 def _is_poison(error: BaseException | None) -> bool:

@@ -27,6 +27,13 @@ CLUSTER = Cluster(os.environ["GATEWAY"])
 PAYMENT = Message("merchant", "order", b"1")
 logging.disable(logging.WARNING)
 
+# PyDLL keeps the interpreter's lock, as a parser or a regex does.
+LOCKED_WORKER = """
+import braid, ctypes, sys
+options = braid.WorkerOptions(handler_timeout=600)
+braid.Worker(braid.Cluster(sys.argv[1]), "topic", "group", lambda _: ctypes.PyDLL(None).sleep(600), options).run()
+"""
+
 
 def command(*words):
     subprocess.run([os.environ["BRAID"], *words], check=True, stdout=subprocess.DEVNULL)
@@ -306,22 +313,53 @@ class ClientTest(unittest.TestCase):
         other.join()
         self.assertEqual(events, ["the first ends", "another begins"])
 
-    def test_a_voucher_stands_by_before_the_first_call_and_learns_of_a_seek(self):
+    def test_a_call_that_keeps_the_lock_is_vouched_for_at_one_address_though_vouchers_fail(self):
+        def consume(requests, context):
+            yield wire.ConsumeResponse(binding=wire.Binding(group=1), secret="its own").SerializeToString()
+            batch = wire.Batch(id=1, begin_by_millis=1 << 62, deliveries=[wire.Delivery()], oldest_group=7)
+            yield wire.ConsumeResponse(batch=batch).SerializeToString()
+            yield from (b"" for _ in requests)
+
+        def vouch(requests, context):
+            heard.append(wire.VouchRequest.FromString(next(requests)))
+            if len(heard) < 8:
+                context.abort(grpc.StatusCode.UNAVAILABLE, "this gateway is stopping")
+            has_outlasted_them.set()
+            try:
+                yield from (b"" for _ in requests)
+            finally:
+                has_ended.set()
+
+        wire, serve, heard = braid.braid_pb2, grpc.stream_stream_rpc_method_handler, []
+        has_outlasted_them, has_ended = threading.Event(), threading.Event()
+        methods = {"Vouch": serve(vouch), "Consume": serve(consume)}
+        gateway = grpc.server(ThreadPoolExecutor(8), [grpc.method_handlers_generic_handler("braid.v1.Braid", methods)])
+        port = gateway.add_insecure_port("127.0.0.1:0")
+        gateway.start()
+        self.addCleanup(gateway.stop, None)
+        with subprocess.Popen([sys.executable, "-c", LOCKED_WORKER, f"127.0.0.1:{port}"]) as worker:
+            has_outlasted_them.wait(60)
+            worker.kill()
+        self.assertTrue(has_outlasted_them.is_set())
+        self.assertEqual({(it.secret, it.oldest_group, it.standby) for it in heard}, {("its own", 7, False)})
+        self.assertTrue(has_ended.wait(60), "the vouchers outlived their worker")
+
+    def test_a_voucher_learns_of_a_seek(self):
         def vouch(requests, context):
             for request in map(braid.braid_pb2.VouchRequest.FromString, requests):
-                heard.append(request)
                 if request.oldest_group > request.binding.group:
                     knows_the_seek.set()
                 yield b""
 
         def handle(batch):
-            before_the_call.extend(heard)
-            knows_the_seek.wait(20)
+            for _ in range(20):
+                if not knows_the_seek.wait(0.1):
+                    ctypes.PyDLL(None).sleep(1)
 
         def refuse(requests, context):
             context.abort(grpc.StatusCode.UNAVAILABLE, "it only vouches")
 
-        heard, before_the_call, knows_the_seek = [], [], threading.Event()
+        knows_the_seek = threading.Event()
         serve = grpc.stream_stream_rpc_method_handler
         methods = {"Vouch": serve(vouch), "Consume": serve(refuse)}
         other = grpc.server(ThreadPoolExecutor(), [grpc.method_handlers_generic_handler("braid.v1.Braid", methods)])
@@ -332,13 +370,10 @@ class ClientTest(unittest.TestCase):
             producer.send(PAYMENT)
         read(self.topic, 1)
         command("group", "seek", self.topic, "reader", "--to", "beginning")
-        with mock.patch("braid._vouchers._STANDBY_SECONDS", 20):
-            read(self.topic, 1, both, handle)
-        self.assertTrue(before_the_call[0].standby)
-        self.assertEqual(before_the_call[0].pings_vouch_millis, 30_000)
+        read(self.topic, 1, both, handle)
         self.assertTrue(knows_the_seek.is_set())
 
-    def test_a_standby_vouches_for_a_young_call_if_the_gateway_is_unleased(self):
+    def test_a_call_is_vouched_for_if_the_gateway_is_unleased(self):
         def consume(requests, context):
             yield wire.ConsumeResponse(binding=wire.Binding(group=1)).SerializeToString()
             batch = wire.Batch(id=1, begin_by_millis=1 << 62, deliveries=[wire.Delivery()])
@@ -360,9 +395,28 @@ class ClientTest(unittest.TestCase):
         both = Cluster(",".join(f"127.0.0.1:{gateway.add_insecure_port('127.0.0.1:0')}" for _ in range(2)))
         gateway.start()
         self.addCleanup(gateway.stop, None)
-        with mock.patch("braid._vouchers.SLOW_CALL_SECONDS", 600):
-            read(self.topic, 1, both, lambda batch: vouched.wait(20))
+        read(self.topic, 1, both, lambda batch: vouched.wait(20))
         self.assertTrue(vouched.is_set())
+
+    def test_a_watchdog_that_is_killed_is_replaced_and_ends_with_the_last_worker(self):
+        def kill_it(batch):
+            children.append(watchdog._process._child)
+            children[0].kill()
+            for _ in range(600):
+                if (process := watchdog._process) and process._child is not children[0]:
+                    return children.append(process._child)
+                time.sleep(0.1)
+
+        children, watchdog = [], braid._watchdog.watchdog
+        with Producer(CLUSTER, self.topic) as producer:
+            producer.send(PAYMENT)
+        read(self.topic, 1, CLUSTER, kill_it)
+        self.assertEqual([it.returncode is not None for it in children], [True, True])
+
+    def test_a_worker_says_why_its_watchdog_cannot_start(self):
+        worker = Worker(CLUSTER, self.topic, "reader", print)
+        with mock.patch("multiprocessing.spawn.get_executable", return_value=shutil.which("false")):
+            self.assertRaisesRegex(RuntimeError, "status 1.*set_executable", worker.run)
 
     def test_a_call_that_has_timed_out_does_not_keep_its_worker_from_joining_again(self):
         async def handle(batch):

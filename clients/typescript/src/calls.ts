@@ -1,4 +1,4 @@
-import { MessageChannel, Worker as Thread } from "node:worker_threads";
+import { MessageChannel, type MessagePort, Worker as Thread } from "node:worker_threads";
 import { type ChannelCredentials, type ChannelOptions, Client, credentials, Metadata, status } from "@grpc/grpc-js";
 
 /** All that a call needs, in a form that can go to another thread. */
@@ -59,19 +59,26 @@ let thread: Thread | null | undefined;
  */
 export function callApart(route: Route, onEvent: (event: CallEvent) => void, onNoThread: (error: unknown) => void) {
   if (thread === undefined) startThread(onNoThread);
-  if (!thread) return callHere(route, onEvent);
-  const { port1, port2 } = new MessageChannel();
+  const port = portApart({ route });
+  if (!port) return callHere(route, onEvent);
   // Node drains a port without turning the event loop, so handlers must not run from its events.
   const handOn = (event: CallEvent) => setImmediate(onEvent, event);
-  port1.on("message", handOn);
-  port1.on("close", () => handOn({ code: status.UNAVAILABLE, details: "the stream's thread has ended" }));
-  thread.postMessage({ route, port: port2 }, [port2]);
+  port.on("message", handOn);
+  port.on("close", () => handOn({ code: status.UNAVAILABLE, details: "the stream's thread has ended" }));
   const call: RawCall = {
-    write: (request) => port1.postMessage(Uint8Array.from(request)), // Or its whole pool would be copied.
-    end: () => port1.close(),
-    cancel: () => port1.close(),
+    write: (request) => port.postMessage(Uint8Array.from(request)), // Or its whole pool would be copied.
+    end: () => port.close(),
+    cancel: () => port.close(),
   };
   return call;
+}
+
+/** A port to which the thread listens, with this message about it; or none if there is no thread. */
+export function portApart(message: object): MessagePort | undefined {
+  if (!thread) return undefined;
+  const { port1, port2 } = new MessageChannel();
+  thread.postMessage({ ...message, port: port2 }, [port2]);
+  return port1;
 }
 
 function startThread(onNoThread: (error: unknown) => void): void {

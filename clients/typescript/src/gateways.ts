@@ -47,12 +47,18 @@ export interface Listener<Response> {
   onTick(): void;
 }
 
+/** The gateways that a client would take next, in a form that can go to another thread. */
+export interface Order {
+  addresses: { listed: string; resolved: string[] }[];
+  turn: number;
+  credentials?: string;
+}
+
 /** Takes each of a cluster's gateways in turn, in an order of its own. */
 export class Gateways {
   /** In a row. A stream that works sets it to 0. */
   failures = 0;
   trouble = "no gateway has answered";
-  latest = "";
   readonly logger;
   readonly #folder?: string;
   #addresses: Address[];
@@ -72,13 +78,17 @@ export class Gateways {
     return this.#addresses.reduce((sum, it) => sum + Math.max(1, it.resolved.length), 0);
   }
 
-  get hasSeveral(): boolean {
-    return this.#addresses.reduce((sum, it) => sum + it.gateways(), 0) > 1;
+  get order(): Order {
+    const addresses = this.#addresses.map(({ listed, resolved }) => ({ listed, resolved }));
+    return { addresses, turn: this.#turn, credentials: this.#folder };
   }
 
-  /** If that is the next. */
-  skip(address: string): void {
-    if (this.#target(this.#turn).address === address) this.#turn++;
+  /** One that goes on in another's order, and logs nothing. */
+  static of({ addresses, turn, credentials }: Order): Gateways {
+    const other = new Gateways({ addresses: [], options: { credentials, logger: { warn() {} } } });
+    other.#addresses = addresses.map(({ listed, resolved }) => Object.assign(new Address(listed), { resolved }));
+    other.#turn = turn;
+    return other;
   }
 
   /** Another sequence, which skips so many of the gateways that this one would take next. */
@@ -91,7 +101,6 @@ export class Gateways {
 
   open<Request extends object, Response>(method: string, listener: Listener<Response>): Stream<Request> {
     const { address, options } = this.#target(this.#turn++);
-    this.latest = address;
     const { path, requestSerialize, responseDeserialize } = SERVICE[method];
     const route: Route = { address, options: { ...OPTIONS, ...options }, path };
     try {
@@ -122,7 +131,7 @@ export class Gateways {
       listener.onResponse(response);
     };
     const onNoThread = (error: unknown) => this.logger.warn("braid: workers' heartbeats have no thread:", error);
-    const call = method === "Produce" ? callHere(route, onEvent) : callApart(route, onEvent, onNoThread);
+    const call = method === "Consume" ? callApart(route, onEvent, onNoThread) : callHere(route, onEvent);
     // After the sockets are read, so that a blocked event loop is not taken for a silent gateway.
     const ticks = setInterval(() => setImmediate(() => open && listener.onTick()), TICK_MS);
     let abandon = (_code: string, _details: string) => {};

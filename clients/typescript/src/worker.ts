@@ -2,14 +2,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { inspect, types } from "node:util";
 import { elapsedMillis } from "./clock.js";
 import type { Cluster } from "./cluster.js";
-import { Gateways, type Listener, parseBatch, type Stream, TICK_MS } from "./gateways.js";
+import { Gateways, type Listener, parseBatch, type Stream } from "./gateways.js";
 import type { Batch__Output as Batch } from "./generated/braid/v1/Batch.js";
 import type { Binding } from "./generated/braid/v1/Binding.js";
 import type { ConsumeRequest } from "./generated/braid/v1/ConsumeRequest.js";
 import type { ConsumeResponse__Output as Response } from "./generated/braid/v1/ConsumeResponse.js";
-import type { VouchRequest } from "./generated/braid/v1/VouchRequest.js";
 import { fromWire } from "./messages.js";
 import { type Delivery, PoisonMessageError } from "./types.js";
+import { startVouchers } from "./vouchers.js";
 
 const SILENCE_MS = 2_000;
 const MOST_CAUSES = 32;
@@ -17,8 +17,6 @@ const MOST_CAUSES = 32;
 // A lease lasts for 2 s. These leave about half of that for reaching another gateway.
 const DOUBT_MS = 600;
 const SLOW_CALL_MS = 100;
-const VOUCHERS = 2;
-const STANDBY_RETRY_MS = 1_000;
 
 /** Ticks come every 250 ms, unless a handler blocks the event loop. */
 const STARVED_MS = 400;
@@ -134,7 +132,6 @@ export class Worker {
 class Membership implements Listener<Response> {
   readonly #stream: Stream<ConsumeRequest>;
   readonly #hung: Promise<unknown>[];
-  readonly #vouchers = new Set<number>();
   /** The batches that have not begun, oldest first. */
   readonly #waiting = new Map<string, Batch>();
   readonly #renewing = new Set<string>();
@@ -144,10 +141,10 @@ class Membership implements Listener<Response> {
   #tickedAt = performance.now();
   #starvedAt = -Infinity;
   #callEndedAt = 0;
-  #vouchRequest?: VouchRequest;
+  #vouchers?: ReturnType<typeof startVouchers>;
+  #oldestGroup = 0;
   #unleased = false;
   #resting = false;
-  #over = false;
 
   constructor(
     readonly gateways: Gateways,
@@ -177,10 +174,11 @@ class Membership implements Listener<Response> {
       this.#unleased = true;
       this.#waiting.clear();
       while (this.#ages().length || !mayGoOn()) {
-        this.#vouchIfNeeded();
+        this.#tellVouchers();
         await sleep(SLOW_CALL_MS);
       }
-      this.#over = true;
+      this.#vouchers?.close();
+      this.#vouchers = undefined;
     });
   }
 
@@ -201,8 +199,8 @@ class Membership implements Listener<Response> {
       this.#beginNext();
     } else if (binding) {
       this.lasting.binding = binding;
-      this.#vouchRequest = { group: this.lasting.group, binding, secret };
-      this.#vouchIfNeeded();
+      const request = { group: this.lasting.group, binding, secret };
+      this.#vouchers = startVouchers({ order: this.gateways.order, request });
     } else {
       this.#unleased = unleased;
     }
@@ -218,7 +216,7 @@ class Membership implements Listener<Response> {
     else this.write({});
     const hasMorePlaces = this.#hung.some((it) => !this.lasting.calls.has(it));
     if (hasMorePlaces) this.write({ leave: {} });
-    this.#vouchIfNeeded();
+    this.#tellVouchers();
   }
 
   /** Of the calls whose messages no other may have. */
@@ -227,54 +225,17 @@ class Membership implements Listener<Response> {
     return [...calls.values()].map((began) => performance.now() - began).filter((age) => age < timeoutMillis);
   }
 
-  /** A slow event loop may learn too late that its gateway has failed. */
-  #needsVoucher(): boolean {
-    const isStarved = performance.now() - this.#starvedAt < SILENCE_MS;
-    const inDoubt = this.#unleased || performance.now() - this.#heardAt > DOUBT_MS;
-    return (isStarved || inDoubt) && this.#ages().some((age) => age > SLOW_CALL_MS);
-  }
-
-  /** The first stands by, since a handler that blocks the event loop would let none start in time. */
-  #wantsVoucher(turns: number): boolean {
-    return !this.#over && ((turns === 0 && this.gateways.hasSeveral) || this.#needsVoucher());
-  }
-
-  #vouchIfNeeded(): void {
-    for (let turns = 0; this.#vouchRequest && turns < Math.min(VOUCHERS, this.gateways.count); turns++) {
-      if (this.#vouchers.has(turns) || !this.#wantsVoucher(turns)) continue;
-      this.#vouchers.add(turns);
-      this.#vouch(turns).then(() => this.#vouchers.delete(turns));
-    }
-  }
-
-  /** Calls Vouch, on one gateway after another. */
-  async #vouch(turns: number): Promise<void> {
-    const [gateways, own] = [this.gateways.ahead(turns), this.gateways.latest];
-    const request = () => ({ ...this.#vouchRequest, standby: !this.#needsVoucher() });
-    while (this.#wantsVoucher(turns)) {
-      if (!this.#needsVoucher()) gateways.skip(own);
-      let unanswered = 0; // In ticks, so that a blocked event loop counts as one.
-      const stream: Stream<VouchRequest> = gateways.open("Vouch", {
-        onResponse() {
-          unanswered = gateways.failures = 0;
-        },
-        onTick: () => {
-          if (!this.#wantsVoucher(turns)) stream.abandon("OK", "");
-          else if (++unanswered * TICK_MS > SILENCE_MS) stream.abandon("UNAVAILABLE", "the gateway is silent");
-          else stream.write(request());
-        },
-      });
-      stream.write(request());
-      // Whatever one gateway says, the next may do better: this one may be of an older release.
-      await stream.ended.catch(() => gateways.failures++);
-      if (!this.#wantsVoucher(turns)) return;
-      if (this.#needsVoucher()) await gateways.backOff();
-      else if (gateways.failures >= gateways.count - 1) await sleep(STANDBY_RETRY_MS, undefined, { ref: false });
-    }
+  /** They vouch for slow calls if the gateway is in doubt, or once this event loop is too slow to know that. */
+  #tellVouchers(ages = this.#ages()): void {
+    const now = performance.now();
+    const inDoubt = this.#unleased || now - this.#heardAt > DOUBT_MS || now - this.#starvedAt < SILENCE_MS;
+    const beginIn = Math.max(inDoubt ? 0 : this.#tickedAt + STARVED_MS - now, SLOW_CALL_MS - Math.max(0, ...ages));
+    const endIn = ages.length ? this.lasting.timeoutMillis - Math.min(...ages) : 0;
+    this.#vouchers?.follow({ beginIn, endIn, oldestGroup: this.#oldestGroup });
   }
 
   #onBatch(batch: Batch): void {
-    this.#vouchRequest &&= { ...this.#vouchRequest, oldestGroup: batch.oldestGroup };
+    this.#oldestGroup = batch.oldestGroup;
     this.#waiting.set(batch.id, batch);
     this.#beginNext();
   }
@@ -308,10 +269,12 @@ class Membership implements Listener<Response> {
 
   #begin(batch: Batch, deliveries: Delivery[]): void {
     const began = performance.now();
+    this.#tellVouchers([...this.#ages(), 0]); // First, since the handler may block at once.
     const call = this.#call(deliveries).then((outcome) => {
       this.write({ result: { batchId: batch.id, ...outcome } });
       this.#callEndedAt = performance.now();
       this.lasting.calls.delete(call);
+      this.#tellVouchers();
     });
     this.lasting.calls.set(call, began);
   }

@@ -1,6 +1,6 @@
 // The installed package against real nodes, which clients/test starts.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import dns from "node:dns/promises";
 import { once } from "node:events";
 import { cpSync } from "node:fs";
@@ -238,32 +238,40 @@ test("timers run while a worker has a backlog", async () => {
   assert.equal(most, 1, `${most} calls ran with no timer between them`);
 });
 
-test("a voucher stands by before any call", async () => {
-  const other = createHttp2Server();
-  const request = new Promise<Buffer>((resolve) =>
-    other.on("stream", (stream: ServerHttp2Stream, headers) => {
+test("a call that blocks the event loop is vouched for at one address, though vouchers fail", async () => {
+  let vouchers = 0;
+  const gateway = connectHttp2(`http://${GATEWAY}`).on("error", () => {});
+  const balancer = createHttp2Server().on("session", (it) => it.on("error", () => {}));
+  const hasOutlastedThem = new Promise<boolean>((resolve) =>
+    balancer.on("stream", (stream: ServerHttp2Stream, headers) => {
       stream.on("error", () => {});
-      if (headers[":path"]?.endsWith("/Vouch")) stream.once("data", resolve);
-      else stream.respond({ "content-type": "application/grpc", "grpc-status": 14 }, { endStream: true });
+      if (headers[":path"]?.endsWith("/Vouch")) {
+        stream.respond({ "content-type": "application/grpc", "grpc-status": 14 }, { endStream: true });
+        if (++vouchers === 8) resolve(true);
+      } else {
+        stream.respond({ "content-type": "application/grpc" });
+        pipeline(stream, gateway.request(headers), stream).catch(() => {});
+      }
     }),
   );
-  await once(other.listen(0, "127.0.0.1").unref(), "listening");
-  const both = new Cluster(`127.0.0.1:${(other.address() as AddressInfo).port}, ${GATEWAY}`, CLUSTER.options);
-  const worker = new Worker(both, newTopic("standby"), "reader", () => {});
-  const running = worker.run({ signal: AbortSignal.timeout(60_000) });
-  const first = await Promise.race([request, running]);
-  worker.stop();
-  await running;
-  assert.ok(first, "no stream of Vouch was opened");
-  assert.deepEqual(
-    first.subarray(5, 5 + first.readUInt32BE(1)).subarray(-2),
-    Buffer.of(5 << 3, 1),
-    "its last field is `standby`",
-  );
+  await once(balancer.listen(0, "127.0.0.1").unref(), "listening");
+  const topic = newTopic("blocked");
+  await using producer = new Producer(CLUSTER, topic);
+  await producer.send(PAYMENT);
+  const program = `
+    import { Cluster, Worker } from "braid-client";
+    const cluster = new Cluster("127.0.0.1:${(balancer.address() as AddressInfo).port}");
+    const block = () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);
+    await new Worker(cluster, "${topic}", "reader", block, { handlerTimeoutMillis: 600_000 }).run();`;
+  const worker = spawn(process.execPath, ["--input-type=module", "--eval", program], { stdio: "ignore" });
+  const isVouchedFor = await Promise.race([hasOutlastedThem, sleep(60_000, false, { ref: false })]);
+  worker.kill("SIGKILL");
+  gateway.destroy();
+  assert.ok(isVouchedFor, `only ${vouchers} streams of Vouch were opened`);
 });
 
 test("a call that slows the event loop is vouched for throughout", async () => {
-  let inARow = 0;
+  let most = 0;
   const other = createHttp2Server().on("stream", (stream: ServerHttp2Stream, headers) => {
     stream.on("error", () => {});
     if (!headers[":path"]?.endsWith("/Vouch")) {
@@ -271,9 +279,10 @@ test("a call that slows the event loop is vouched for throughout", async () => {
       return;
     }
     stream.respond({ "content-type": "application/grpc" });
-    stream.on("data", (data: Buffer) => {
+    let inARow = 0;
+    stream.on("data", () => {
       stream.write(Buffer.alloc(5));
-      if (inARow < 6 && data.at(-2) === 5 << 3) inARow = data.at(-1) ? 0 : inARow + 1; // Its last field is `standby`.
+      most = Math.max(most, ++inARow);
     });
   });
   await once(other.listen(0, "127.0.0.1").unref(), "listening");
@@ -283,14 +292,14 @@ test("a call that slows the event loop is vouched for throughout", async () => {
   await producer.send(PAYMENT);
   await producer.close();
   const worker = new Worker(both, topic, "reader", async () => {
-    for (let turns = 0; turns < 40 && inARow < 6; turns++) {
+    for (let turns = 0; turns < 40 && most < 6; turns++) {
       Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 420);
       await new Promise(setImmediate);
     }
     worker.stop();
   });
   await worker.run({ signal: AbortSignal.timeout(60_000) });
-  assert.ok(inARow >= 6, "it stood by");
+  assert.ok(most >= 6, "no voucher lasted");
 });
 
 test("a call that outlives its stream keeps its messages", async () => {
