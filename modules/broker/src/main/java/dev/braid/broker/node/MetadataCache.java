@@ -76,6 +76,9 @@ final class MetadataCache {
     }
     contact.onUpdate(from, update);
     adopt(update);
+    if (update.since() <= metadata.version()) {
+      replicas.onNewsFrom(from);
+    }
   }
 
   void passOn(int from, PeerMessage.PassOn message) {

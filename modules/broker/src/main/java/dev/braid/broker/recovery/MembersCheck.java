@@ -6,11 +6,13 @@ import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.replica.Replica;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Keeps old disks from serving a log that has left them. That takes a restart of most of its
@@ -21,6 +23,7 @@ import java.util.TreeSet;
  */
 public final class MembersCheck {
   private static final long ASK_PEERS_NANOS = 200 * Clock.MILLISECOND;
+  private static final int FEWEST_OTHERS = 2;
 
   private final LogContext node;
   private final ReplicaContext context;
@@ -137,11 +140,42 @@ public final class MembersCheck {
   }
 
   /**
-   * The {@link RetirementCheck} guards a log that shares a node with the controller. To wait there
-   * too broke promise 5 in 4 seeds of 200.
+   * This node's directory has just caught up with that one's. A log that shares a node with the
+   * controller often stops with it, so there the word of any node outside the log will do.
+   */
+  public void onNewsFrom(int peer) {
+    if (cleared.equals(epochs.all())) {
+      return;
+    }
+    List<ReplicaId> voters = replica.voters();
+    if (countOnTheController(node, voters) > 0
+        && othersThan(voters).anyMatch(it -> it.id() == peer)
+        && isListed()) {
+      clear(epochs.all());
+    }
+  }
+
+  /**
+   * Only the {@link RetirementCheck} guards a log that is wholly on the controller's nodes. The
+   * same goes for one that is partly on them, if one more lost node could leave it nobody to ask.
    */
   private boolean needsNone(List<ReplicaId> voters) {
-    return node.settings().log().trustDisk() || countOnTheController(node, voters) > 0;
+    long shared = countOnTheController(node, voters);
+    return node.settings().log().trustDisk()
+        || shared == voters.size()
+        || (shared > 0 && othersThan(voters).filter(NodeStatus::up).count() < FEWEST_OTHERS);
+  }
+
+  private Stream<NodeStatus> othersThan(List<ReplicaId> voters) {
+    return node.metadata().nodes().stream()
+        .filter(other -> voters.stream().noneMatch(it -> it.node() == other.id()));
+  }
+
+  private boolean isListed() {
+    return node.metadata()
+        .log(context.log())
+        .filter(it -> it.replicas().contains(context.self()))
+        .isPresent();
   }
 
   public static long countOnTheController(LogContext node, List<ReplicaId> replicas) {
@@ -154,10 +188,7 @@ public final class MembersCheck {
   }
 
   private void onRead(List<Epochs.Latest> asked) {
-    if (node.metadata()
-        .log(context.log())
-        .filter(it -> it.replicas().contains(context.self()))
-        .isPresent()) {
+    if (isListed()) {
       asking = false;
       clear(asked);
     } else {
