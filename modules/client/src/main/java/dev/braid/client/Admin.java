@@ -198,6 +198,9 @@ public interface Admin extends AutoCloseable {
   /** Starts, or calls off, the moving of every replica off a node. */
   void drainNode(int node, boolean draining);
 
+  /** Says that the old folder which health names at this address has been exported or emptied. */
+  void dismissFolder(Address address);
+
   /**
    * Ends a rolling upgrade: nodes may store and send this format, and none can go back to a release
    * that lacks it. It fails unless every node is running and has it.

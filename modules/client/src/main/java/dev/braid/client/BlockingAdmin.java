@@ -367,6 +367,11 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void dismissFolder(Address address) {
+    call(new Operation.DismissFolder(address), Result.Done.class);
+  }
+
+  @Override
   public void raiseFormat(int format) {
     call(new Operation.RaiseFormat(format), Result.Done.class);
   }

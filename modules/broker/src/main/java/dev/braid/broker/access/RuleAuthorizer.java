@@ -306,6 +306,7 @@ final class RuleAuthorizer implements Authorizer {
       case Operation.Vouch _,
           Operation.FoundCluster _,
           Operation.DrainNode _,
+          Operation.DismissFolder _,
           Operation.RaiseFormat _ ->
           need(Action.ADMINISTER, Rules.ALL);
       case Operation.CreateTopic it -> need(Action.ADMINISTER, it.topic());

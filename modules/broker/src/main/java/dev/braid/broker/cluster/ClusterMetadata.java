@@ -223,6 +223,8 @@ public final class ClusterMetadata {
       case Change.GroupOvertaken(int id, long limit) ->
           groups.containsKey(id) && groups.get(id).hold().equals(new RetentionHold(limit, false));
       case Change.GroupOverLimit report -> isNews(report.overtaken()) && isCurrent(report);
+      case Change.FolderRefused it -> lastChanges.oldFolders().isNews(it);
+      case Change.FolderSettled it -> lastChanges.oldFolders().isNews(it);
       default -> false;
     };
   }
@@ -271,6 +273,8 @@ public final class ClusterMetadata {
       case Change.LogLed _,
           Change.ControllerRestarted _,
           Change.LogsHeard _,
+          Change.FolderRefused _,
+          Change.FolderSettled _,
           Change.GroupOverLimit _,
           Change.LanesSealed _,
           Change.LaneRetired _,

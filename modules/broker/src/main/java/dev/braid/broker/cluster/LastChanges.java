@@ -34,10 +34,12 @@ public final class LastChanges {
       @Since(3) Optional<History.Point> idGiven,
       @Since(3) List<History.Point> recovered,
       @Since(4) List<Displaced> displaced,
-      @Since(CREATIONS_FORMAT) List<Creation> creations) {}
+      @Since(CREATIONS_FORMAT) List<Creation> creations,
+ @Since(OldFolders.FORMAT) List<OldFolders.Image> oldFolders) {}
 
   private final Map<Integer, Long> seenAt = new TreeMap<>();
   private final Map<Integer, Creation> creations = new TreeMap<>();
+  private final OldFolders oldFolders = new OldFolders();
   private long lasting;
   private long restarted;
   private boolean inDoubt;
@@ -53,6 +55,7 @@ public final class LastChanges {
   void note(Change change, ClusterMetadata before, long version) {
     lasting = isLasting(change, before) ? version : lasting;
     idGiven = change.givesId() ? before.history().at(version) : idGiven;
+    oldFolders.note(change, before, version);
     switch (change) {
       case Change.ControllerRestarted _ -> {
         restarted = version;
@@ -80,7 +83,7 @@ public final class LastChanges {
 
   private static boolean isLasting(Change change, ClusterMetadata before) {
     return switch (change) {
-      case Change.TermBegun _, Change.Arbitrated _, Change.LogsHeard _ -> false;
+      case Change.TermBegun _, Change.Arbitrated _, Change.LogsHeard _, Change.FolderRefused _, Change.FolderSettled _ -> false;
       case Change.NodeChanged(NodeStatus now) ->
           before.node(now.id()).filter(it -> it.draining() == now.draining()).isEmpty();
       case Change.LogLed led ->
@@ -125,6 +128,10 @@ public final class LastChanges {
     return recovered;
   }
 
+  public OldFolders oldFolders() {
+    return oldFolders;
+  }
+
   public boolean hasRecovered() {
     return !recovered.isEmpty();
   }
@@ -165,7 +172,7 @@ public final class LastChanges {
             Optional.of(idGiven),
             recovered,
             displaced,
-            List.copyOf(creations.values())));
+            List.copyOf(creations.values()), oldFolders.image()));
   }
 
   /** Where an earlier release kept less, any change up to these may have been of the worst kind. */
@@ -173,7 +180,7 @@ public final class LastChanges {
     Image image =
         images.isEmpty()
             ? new Image(
-                version, 0, List.of(), false, Optional.empty(), List.of(), List.of(), List.of())
+                version, 0, List.of(), false, Optional.empty(), List.of(), List.of(), List.of(), List.of())
             : images.getFirst();
     lasting = image.lasting;
     restarted = image.restarted;
@@ -181,6 +188,7 @@ public final class LastChanges {
     idGiven = image.idGiven.orElse(catalog);
     recovered = image.recovered;
     displaced = image.displaced;
+    oldFolders.restore(image.oldFolders);
     creations.clear();
     image.creations.forEach(it -> creations.put(it.topic, it));
     seenAt.clear();

@@ -195,6 +195,15 @@ public final class Controller implements StateMachine {
     }
   }
 
+  /** Says whether it has been committed. If not, the node that is stopping tells of it again. */
+  public boolean hasCommitted(PeerMessage.OfFolder report) {
+    if (leader != null && metadata.isNews(report.change())) {
+      leader.onFolderReport(report.change());
+      return false;
+    }
+    return leader != null;
+  }
+
   public void onUnread(PeerMessage.Unread unread) {
     if (leader != null) {
       leader.deletes.hear(unread);

@@ -67,7 +67,7 @@ final class ControllerLeader {
   private final Adoptions adoptions;
   final StartTimes starts;
   final GuardedDeletes deletes;
-  final RefusedNodes refused = new RefusedNodes();
+  final RefusedNodes refused;
   private final Liveness liveness;
   private final Broadcast broadcast;
   private final LostChanges lostChanges;
@@ -121,6 +121,7 @@ final class ControllerLeader {
     this.metadata = metadata;
     this.receipts = receipts;
     this.lostChanges = new LostChanges(node, metadata);
+    this.refused = new RefusedNodes(metadata);
     this.hints = new Hints(metadata);
     this.uses = new NodeUses(metadata);
     this.loadShares = new LoadShares(node);
@@ -140,7 +141,7 @@ final class ControllerLeader {
       // If this replica still leads, that node is of another history, or will be once a term has
       // begun in this one. It does not count. It is sent this metadata, to judge the fork.
       if (forked && restarts.isRecorded()) {
-        refused.onRefused(heartbeat.node(), node.nanos());
+        refused.onRefused(heartbeat.node(), heartbeat.incarnation(), node.nanos());
         node.peers().answer(heartbeat, metadata, node.id(), LogLoads.UNKNOWN);
       }
       propose();
@@ -154,7 +155,7 @@ final class ControllerLeader {
       return;
     }
     lostChanges.hear(heartbeat);
-    refused.onAccepted(heartbeat.node());
+    refused.onAccepted(heartbeat).ifPresent(news::add);
     for (Adopted adopted : heartbeat.adopted()) {
       highestCatalogVersion = Math.max(highestCatalogVersion, adopted.version());
     }
@@ -191,6 +192,12 @@ final class ControllerLeader {
     propose();
   }
 
+  void onFolderReport(Change change) {
+    refused.onReported(change);
+    news.add(change);
+    propose();
+  }
+
   private void afterCommit(Runnable task) {
     answers.add(
         () -> {
@@ -205,7 +212,7 @@ final class ControllerLeader {
     if (lostChanges.awaitsLaterDisk(it.id(), stranger.incarnation())) {
       node.peers().sendToAddress(it.address(), whole()); // It offers its own, or stops.
     } else if (metadata.lacks(stranger.point()) && !lostChanges.mayYetAdmit(it.id())) {
-      refused.onRefused(it, node.nanos());
+      refused.onRefused(it, stranger.incarnation(), node.nanos());
       var notice = new PeerMessage.OtherHistory(it.id(), stranger.incarnation(), whole());
       node.peers().sendToAddress(it.address(), notice);
     }
@@ -414,6 +421,7 @@ final class ControllerLeader {
       return changes;
     }
     hints.review();
+    news.addAll(refused.review(now));
     lostChanges.tellUnseenNodes();
     changes.addAll(adoptions.endedLeases());
     Set<Integer> lost = liveness.lost(now, node.tuning().replaceAfterMillis() * Clock.MILLISECOND);

@@ -1,5 +1,6 @@
 package dev.braid.broker.controller;
 
+import dev.braid.protocol.model.Address;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.LaneCount;
@@ -111,6 +112,7 @@ final class Decisions {
               pass.group(),
               group -> Decision.of(new Change.GroupAltered(group.withPassesStuck(pass.on()))));
       case Operation.DrainNode drain -> drain(drain);
+      case Operation.DismissFolder(Address address) -> dismiss(address);
       default -> throw new AssertionError("not the controller's: " + operation);
     };
   }
@@ -343,6 +345,13 @@ final class Decisions {
                     Problem.Code.INVALID,
                     "topic " + topic.name() + " holds the dead letters of group " + group.name()))
         .orElseGet(() -> Decision.of(new Change.TopicDeleted(topic.id())));
+  }
+
+  private Decision dismiss(Address address) {
+    var settled = new Change.FolderSettled(address, Change.FolderSettled.ANY);
+    return metadata.isNews(settled)
+        ? Decision.of(settled)
+        : Decision.refuse(Problem.Code.INVALID, "no old folder is listed at " + address);
   }
 
   private Decision drain(Operation.DrainNode drain) {

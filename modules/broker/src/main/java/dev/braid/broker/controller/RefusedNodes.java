@@ -1,38 +1,83 @@
 package dev.braid.broker.controller;
 
+import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.OldFolders;
+import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Clock;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 
 /**
  * The nodes of another history that the controller has heard in one term, for health to name. Some
- * are in no list of nodes, and may have the only copies of messages.
+ * are in no list of nodes, and may have the only copies of messages. So one that stops goes on the
+ * list of {@link OldFolders}, which outlasts the term.
  */
 final class RefusedNodes {
   private static final int MOST_NODES = 64;
 
-  /** One that has been silent for this long has stopped, and is no longer a problem. */
+  /** One that has been silent for this long has stopped. */
   private static final long SILENT_NANOS = 2 * Clock.SECOND;
 
-  private final SequencedMap<NodeInfo, Long> heardAt = new LinkedHashMap<>();
-
-  void onRefused(NodeInfo node, long now) {
-    heardAt.put(node, now);
-    if (heardAt.size() > MOST_NODES) {
-      heardAt.pollFirstEntry();
+  private record Heard(NodeInfo node, long incarnation, long at) {
+    boolean runs(long now) {
+      return now - at < SILENT_NANOS;
     }
   }
 
-  void onAccepted(NodeInfo node) {
-    heardAt.remove(node);
+  private final ClusterMetadata metadata;
+  private final SequencedMap<Address, Heard> heard = new LinkedHashMap<>();
+
+  RefusedNodes(ClusterMetadata metadata) {
+    this.metadata = metadata;
+  }
+
+  void onRefused(NodeInfo node, long incarnation, long now) {
+    heard.put(node.address(), new Heard(node, incarnation, now));
+    if (heard.size() > MOST_NODES) {
+      heard.pollFirstEntry();
+    }
+  }
+
+  /** Gives the news, if this settles a folder at its address. */
+  Optional<Change> onAccepted(PeerMessage.Heartbeat heartbeat) {
+    Address address = heartbeat.node().address();
+    heard.remove(address);
+    return metadata.lastChanges().oldFolders().isKnownTo(heartbeat)
+        ? Optional.<Change>of(new Change.FolderSettled(address, heartbeat.incarnation()))
+            .filter(metadata::isNews)
+        : Optional.empty();
+  }
+
+  /** A node that ends by itself says what has become of its folder. */
+  void onReported(Change change) {
+    if (change instanceof Change.FolderSettled it) {
+      heard.remove(it.address());
+    }
+  }
+
+  /** Lists the folders of those that have stopped, if the format allows. */
+  List<Change> review(long now) {
+    if (metadata.format().get() < OldFolders.FORMAT) {
+      return List.of();
+    }
+    List<Heard> stopped = heard.values().stream().filter(it -> !it.runs(now)).toList();
+    heard.values().removeAll(stopped);
+    return stopped.stream()
+        .<Change>map(it -> new Change.FolderRefused(it.node.id(), it.node.address(), it.incarnation))
+        .toList();
   }
 
   Stream<NodeReport.Notice> notices(long now) {
-    return heardAt.entrySet().stream()
-        .map(it -> notice(it.getKey(), now - it.getValue() < SILENT_NANOS));
+    return Stream.concat(
+        heard.values().stream().map(it -> notice(it.node, it.runs(now))),
+        metadata.lastChanges().oldFolders().notices());
   }
 
   private static NodeReport.Notice notice(NodeInfo node, boolean runs) {

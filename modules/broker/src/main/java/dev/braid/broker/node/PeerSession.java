@@ -106,6 +106,10 @@ final class PeerSession implements Session.Stage {
       connection.send(node.peers().encode(dispatcher.echo(ping)));
     } else if (message instanceof PeerMessage.ControllerMoved) {
       dispatcher.onPeerMessage(peer, message);
+    } else if (message instanceof PeerMessage.OfFolder report) {
+      if (theirClusterId == fence.clusterId() && dispatcher.hasCommitted(report)) {
+        connection.send(frame);
+      }
     } else if (introduced == null && isOfACopier(message)) {
       dispatcher.onCopierQuestion(
           (PeerMessage.ToLeader) message, answer -> connection.send(node.peers().encode(answer)));

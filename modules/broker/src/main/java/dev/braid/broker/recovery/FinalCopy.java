@@ -1,5 +1,6 @@
 package dev.braid.broker.recovery;
 
+import java.util.stream.Stream;
 import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
@@ -24,13 +25,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Ends a node that has no place in the cluster's history. It may have the only copies of
  * acknowledged messages, so it first stops serving, and copies those into the cluster. It dials
- * with no introduction, so that nothing else of its history is believed.
+ * with no introduction, so that nothing else of its history is believed. Until the copy is
+ * complete, the cluster lists its folder ({@link FolderReport}).
  */
 final class FinalCopy implements CopyTarget, Connection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(FinalCopy.class);
 
   /** By then the replicas have closed their files. */
   private static final long SETTLE_NANOS = 500 * Clock.MILLISECOND;
+
+  private static final long TICK_NANOS = SETTLE_NANOS / 10;
 
   /** It hears no news, so a log may have moved. The next start goes on from where it has got. */
   private static final long PATIENCE_NANOS = 30 * Clock.SECOND;
@@ -41,11 +45,15 @@ final class FinalCopy implements CopyTarget, Connection.Listener {
   private HostedReplicas replicas;
   private ClusterMetadata directory;
   private ForgottenTopics forgotten;
-  private RuntimeException refusal;
+  private String refusal;
+  private FolderReport report;
   private HistoryCopier copier;
 
   /** Those whose replicas here had applied their last entries. */
   private List<Integer> committedLogs;
+
+  /** Null until nothing more is to be copied. */
+  private String lastWords;
 
   private boolean leftSome;
   private long heardAt;
@@ -67,16 +75,25 @@ final class FinalCopy implements CopyTarget, Connection.Listener {
     if (hasBegun()) {
       return;
     }
-    directory = cluster;
-    refusal = why;
+    endWithNoCopy(cluster, why);
     forgotten = new ForgottenTopics(node.metadata(), cluster);
-    heardAt = node.nanos();
-    if (forgotten.isEmpty() && cluster.topics().stream().noneMatch(it -> hasTopic(it.id()))) {
-      throw why;
+    if (!forgotten.isEmpty() || cluster.topics().stream().anyMatch(it -> hasTopic(it.id()))) {
+      lastWords = null;
+      LOG.warn("the cluster has another history: this node copies its messages there, and stops");
+      node.marks().hit("node.final_copy");
     }
-    LOG.warn("the cluster has another history: this node copies its messages there, and stops");
-    node.marks().hit("node.final_copy");
-    node.loop().execute(() -> replicas.closeAll(this::onReplicasClosed));
+  }
+
+  /** The node ends with the refusal, once that cluster has listed its folder. */
+  void endWithNoCopy(ClusterMetadata cluster, RuntimeException why) {
+    if (!hasBegun()) {
+      directory = cluster;
+      refusal = why.getMessage();
+      lastWords = refusal;
+      report = new FolderReport(node);
+      heardAt = node.nanos();
+      node.loop().execute(() -> replicas.closeAll(this::onReplicasClosed));
+    }
   }
 
   private void onReplicasClosed(List<NodeReport.OfReplica> closed) {
@@ -85,8 +102,18 @@ final class FinalCopy implements CopyTarget, Connection.Listener {
             .filter(it -> it.lastIndex() > 0 && it.appliedIndex() == it.lastIndex())
             .map(NodeReport.OfReplica::log)
             .toList();
+    if (lastWords == null) {
+      node.loop().schedule(SETTLE_NANOS, this::start);
+    }
+    reportOrEnd();
+  }
 
-    node.loop().schedule(SETTLE_NANOS, this::start);
+  private void reportOrEnd() {
+    if (lastWords != null && (report.isOver() || node.nanos() - heardAt > PATIENCE_NANOS)) {
+      throw new WrongFolderException(lastWords);
+    }
+    report.sendTo(connectionsTo(Ids.CONTROLLER_LOG));
+    node.loop().schedule(TICK_NANOS, this::reportOrEnd);
   }
 
   private void start() {
@@ -107,24 +134,25 @@ final class FinalCopy implements CopyTarget, Connection.Listener {
   private void tick() {
     if (copier == null || copier.state() != HistoryCopier.State.COPYING) {
       leftSome |= copier != null && copier.state() == HistoryCopier.State.LEFT;
-      if (folders.isEmpty()) {
-        throw leftSome ? refusal : done();
-      }
       heardAt = node.nanos();
+      if (folders.isEmpty()) {
+        lastWords = leftSome ? refusal : onCopied();
+        return;
+      }
       copier = new HistoryCopier(node, folders.remove(), this);
       copier.start();
     } else if (node.nanos() - heardAt > PATIENCE_NANOS) {
       copier.end(HistoryCopier.State.LEFT);
     }
-    node.loop().schedule(SETTLE_NANOS / 10, this::tick);
+    node.loop().schedule(TICK_NANOS, this::tick);
   }
 
-  private WrongFolderException done() {
-    return new WrongFolderException(
-        "this node has another history than its cluster, which now has all its messages. Groups"
+  private String onCopied() {
+    report.onCopied();
+    return         "this node has another history than its cluster, which now has all its messages. Groups"
             + " may get them late, or again. Start the node on an empty folder, unless another"
             + " has taken its place. Before the copy: "
-            + refusal.getMessage());
+            + refusal;
   }
 
   @Override
@@ -160,10 +188,14 @@ final class FinalCopy implements CopyTarget, Connection.Listener {
   @Override
   public void send(PeerMessage.ToLeader question) {
     byte[] frame = encode(question);
-    directory.log(question.log()).stream()
-        .flatMap(log -> log.replicas().stream())
+    connectionsTo(question.log()).forEach(it -> it.send(frame));
+  }
+
+  private Stream<Connection> connectionsTo(int log) {
+    return directory.log(log).stream()
+        .flatMap(it -> it.replicas().stream())
         .flatMap(it -> directory.node(it.node()).stream())
-        .forEach(it -> connections.computeIfAbsent(it.info().address(), this::dial).send(frame));
+        .map(it -> connections.computeIfAbsent(it.info().address(), this::dial));
   }
 
   private Connection dial(Address address) {
@@ -184,9 +216,12 @@ final class FinalCopy implements CopyTarget, Connection.Listener {
     try {
       message = PeerMessage.CODEC.decode(frame);
     } catch (MalformedException welcomeOrGoodbye) {
+      FormerVoterWatch.welcomeIn(frame).ifPresent(it -> report.onWelcome(from, it));
       return;
     }
-    if (message instanceof PeerMessage.Update update && copier == null) {
+    if (message instanceof PeerMessage.OfFolder committed) {
+      report.onCommitted(committed);
+    } else if (message instanceof PeerMessage.Update update && copier == null) {
       directory = update.toDirectory();
     } else if (message instanceof PeerMessage.CopierAnswer answer && copier.onAnswer(answer)) {
       heardAt = node.nanos();

@@ -1,5 +1,6 @@
 package dev.braid.broker.recovery;
 
+import java.util.Optional;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.FormerVoters;
 import dev.braid.broker.cluster.NodeContext;
@@ -133,6 +134,16 @@ public final class FormerVoterWatch {
     addresses.forEach(it -> probes.computeIfAbsent(it, Probe::new));
   }
 
+  static Optional<Reply.Welcome> welcomeIn(byte[] frame) {
+    try {
+      return Reply.CODEC.decode(frame) instanceof Reply.Welcome it
+          ? Optional.of(it)
+          : Optional.empty();
+    } catch (MalformedException otherProgram) {
+      return Optional.empty();
+    }
+  }
+
   /** It makes no introduction, so that neither side takes the other for a peer. */
   private final class Probe implements Connection.Listener {
     private final Address address;
@@ -180,12 +191,7 @@ public final class FormerVoterWatch {
     }
 
     private boolean isWelcome(byte[] frame, long clusterId) {
-      try {
-        return Reply.CODEC.decode(frame) instanceof Reply.Welcome welcome
-            && welcome.clusterId() == clusterId;
-      } catch (MalformedException otherProgram) {
-        return false;
-      }
+      return welcomeIn(frame).filter(it -> it.clusterId() == clusterId).isPresent();
     }
 
     @Override

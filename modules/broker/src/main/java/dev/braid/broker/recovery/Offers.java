@@ -23,6 +23,9 @@ public final class Offers {
   private final FinalCopy finalCopy;
   private String refusal = "";
 
+  /** That of the controller which was last made an offer; or null. */
+  private ClusterMetadata offeredTo;
+
   public Offers(NodeContext node, BooleanSupplier hasController, FinalCopy finalCopy) {
     this.finalCopy = finalCopy;
     this.node = node;
@@ -34,6 +37,7 @@ public final class Offers {
   /** A history whose own controller answers must not give way to a mere copy of the cluster. */
   public void offerTo(int leader, Fork fork) {
     if ((!hasController.getAsBoolean() || fork.isAccident()) && !fork.isControllerRetired()) {
+      offeredTo = fork.ofController();
       var whole = PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, Ids.NO_NODE);
       var offer = new PeerMessage.Offer(node.id(), fence.incarnation(), whole);
       if (metadata.node(leader).isPresent()) {
@@ -47,11 +51,13 @@ public final class Offers {
   }
 
   public void onOfferRefused(PeerMessage.OfferRefused answer) {
-    if (answer.incarnation() != fence.incarnation() || hasController.getAsBoolean()) {
+    if (answer.incarnation() != fence.incarnation() || hasController.getAsBoolean() || offeredTo == null) {
       return;
     } else if (answer.forGood()) {
-      throw new RolledBackException(
-          Ids.CONTROLLER_LOG, "this node has another history, and " + answer.why());
+      finalCopy.endWithNoCopy(
+          offeredTo,
+          new RolledBackException(
+              Ids.CONTROLLER_LOG, "this node has another history, and " + answer.why()));
     } else if (!answer.why().equals(refusal)) {
       refusal = answer.why();
       LOG.warn("the controller has lost changes, and refuses this node: {}", refusal);
@@ -87,9 +93,10 @@ public final class Offers {
   /** What a restore of stopped nodes has dropped was meant to go. */
   public void stop(Fork fork, RuntimeException why) {
     if (fork.isRestore()) {
-      throw why;
+      finalCopy.endWithNoCopy(fork.ofController(), why);
+    } else {
+      finalCopy.begin(fork.ofController(), why);
     }
-    finalCopy.begin(fork.ofController(), why);
   }
 
   /** A node that is behind may have gone on reporting it as a stranger. */
