@@ -46,10 +46,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HistoryCopier {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
-  private static final long RETRY_NANOS = Clock.SECOND;
-
-  /** Between two pages, so that the log's producers keep most of it. */
-  private static final long PAUSE_NANOS = 10 * Clock.MILLISECOND;
 
   /** For a retry that a sealed lane has passed on to be stored, and for its lane to be listed. */
   private static final long RETRIES_NANOS = Clock.SECOND;
@@ -77,6 +73,7 @@ final class HistoryCopier {
   private final ReplicaFolders.Name name;
   private final CopyTarget target;
   private final Folder folder;
+  private final LogCalls calls;
   private final ArrayDeque<Lane> uncompared = new ArrayDeque<>();
   private final ArrayDeque<Rest> rests = new ArrayDeque<>();
 
@@ -86,15 +83,14 @@ final class HistoryCopier {
   private StoredLanes stored;
   private List<LaneInfo> sources;
   private State state = State.COPYING;
-  private long call;
-  private Consumer<Result> onAnswer;
-
+  private boolean holding;
   private boolean leavesSome;
 
   HistoryCopier(NodeContext node, ReplicaFolders.Name name, CopyTarget target) {
     this.target = target;
     this.node = node;
     this.name = name;
+    this.calls = new LogCalls(node, target::send);
     this.folder = node.disk().open(name.text());
   }
 
@@ -143,6 +139,7 @@ final class HistoryCopier {
     } else if (rests.stream().anyMatch(this::provesFork)) {
       sources = rests.stream().map(it -> target.asListed(it.lane.info())).toList();
       commit(new Command.Forget(0), _ -> holdRepeats(new ArrayDeque<>(holds())));
+      holding = true;
       renewHolds();
     } else {
       end(State.LEFT);
@@ -166,17 +163,17 @@ final class HistoryCopier {
     if (hold == null) {
       node.loop().schedule(RETRIES_NANOS, this::copyNext);
     } else {
-      ask(
+      calls.ask(
           id -> new PeerMessage.CopyIn(hold.log, id, new Command.Forget(0)),
-          _ -> ask(hold::question, _ -> holdRepeats(unheld)));
+          _ -> calls.ask(hold::question, _ -> holdRepeats(unheld)));
     }
   }
 
   /** A hold lapses, so that a copier which dies stops no producer. */
   private void renewHolds() {
-    if (state == State.COPYING) {
+    if (holding && state == State.COPYING) {
       holds().forEach(it -> target.send(it.question(UNAWAITED)));
-      node.loop().schedule(RETRY_NANOS, this::renewHolds);
+      node.loop().schedule(LogCalls.RETRY_NANOS, this::renewHolds);
     }
   }
 
@@ -334,7 +331,7 @@ final class HistoryCopier {
                   new Command.Copy(source, next, records.stream().map(this::unlessFound).toList()),
                   after -> {
                     node.marks().hit("node.history_copied");
-                    node.loop().schedule(PAUSE_NANOS, () -> copy(after));
+                    node.loop().schedule(LogCalls.PAUSE_NANOS, () -> copy(after));
                   }));
     }
 
@@ -354,7 +351,8 @@ final class HistoryCopier {
   /** Last, since the log then drops a named producer's replay of what they cover. */
   private void copyWatermarks(ArrayDeque<TopicInfo> topics, long from) {
     if (topics.isEmpty() || leavesSome) {
-      markAsCopied();
+      holding = false;
+      awaitListing();
       return;
     }
     int topic = topics.getFirst().id();
@@ -371,6 +369,19 @@ final class HistoryCopier {
       int listed = target.successorOf(topic).orElse(topic);
       commit(new Command.CopyWatermarks(listed, page.rows()), _ -> next.run());
     }
+  }
+
+  /** No reader finds the copies until the metadata lists their lanes. */
+  private void awaitListing() {
+    commit(
+        new Command.Restore(List.of(), List.of(), List.of()),
+        unlisted -> {
+          if (unlisted == 0) {
+            markAsCopied();
+          } else {
+            node.loop().schedule(LogCalls.RETRY_NANOS / 4, this::awaitListing);
+          }
+        });
   }
 
   private void markAsCopied() {
@@ -405,7 +416,7 @@ final class HistoryCopier {
   private void readLive(Operation.ReadLane read, Consumer<Result> then) {
     int log = Ids.logOf(read.lane());
     if (hasLog(log)) {
-      ask(id -> new PeerMessage.ReadToCompare(log, id, read), then);
+      calls.ask(id -> new PeerMessage.ReadToCompare(log, id, read), then);
     } else {
       node.loop().execute(() -> then.accept(Result.Failed.of(Problem.Code.INVALID, "no log")));
     }
@@ -417,7 +428,7 @@ final class HistoryCopier {
 
   private void commit(Command command, LongConsumer then) {
     int log = hasLog(name.log()) ? name.log() : Ids.CONTROLLER_LOG + 1;
-    ask(
+    calls.ask(
         id -> new PeerMessage.CopyIn(log, id, command),
         result -> then.accept(((Result.Messages) result).page().from()));
   }
@@ -442,29 +453,9 @@ final class HistoryCopier {
         });
   }
 
-  private void ask(LongFunction<PeerMessage.ToLeader> question, Consumer<Result> then) {
-    call = node.host().random().nextLong(1, Long.MAX_VALUE);
-    onAnswer = then;
-    repeat(call, question.apply(call));
-  }
-
-  private void repeat(long id, PeerMessage.ToLeader question) {
-    if (call == id && state == State.COPYING) {
-      target.send(question);
-      node.loop().schedule(RETRY_NANOS, () -> repeat(id, question));
-    }
-  }
-
   /** Says whether that was the answer that it waited for. */
   boolean onAnswer(PeerMessage.CopierAnswer answer) {
-    boolean retry =
-        answer.result() instanceof Result.Failed it && it.problem().code() != Problem.Code.INVALID;
-    boolean awaited = answer.call() == call && !retry;
-    if (awaited) {
-      call = 0;
-      onAnswer.accept(answer.result());
-    }
-    return awaited;
+    return calls.onAnswer(answer);
   }
 
   void end(State last) {
@@ -474,7 +465,7 @@ final class HistoryCopier {
           name.text(),
           last == State.COPIED ? "has been copied into its log" : "is left as it is");
       state = last;
-      call = 0;
+      calls.close();
       folder.close(false);
     }
   }

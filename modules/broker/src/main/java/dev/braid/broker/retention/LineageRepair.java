@@ -80,9 +80,14 @@ final class LineageRepair {
     }
   }
 
-  /** With no room it gives no answer, and is asked again. */
+  /**
+   * With no room it gives no answer, and is asked again. A {@link Command.Restore} of nothing only
+   * asks how many lanes have yet to be listed.
+   */
   void copyIn(Command command, Consumer<Result> done) {
-    if (!(command instanceof Command.Copy copy)
+    if (command instanceof Command.Restore it && it.isEmpty()) {
+      context.proposals().hurry(Batch.NOTHING, _ -> countUnlisted(done));
+    } else if (!(command instanceof Command.Copy copy)
         || context.replica().availableBytes()
             > copy.records().stream().mapToLong(ByteSlice::length).sum()) {
       context
@@ -92,9 +97,21 @@ final class LineageRepair {
               next -> {
                 copyingUntil = context.nanos() + COPYING_NANOS;
                 checkedChanges = -1;
-                done.accept(new Result.Messages(new Page(0, next, next, new byte[0])));
+                done.accept(resultOf(next));
               });
     }
+  }
+
+  /** Once all copiers have paused it answers only with 0, so that none waits for good. */
+  private void countUnlisted(Consumer<Result> done) {
+    long count = lanes.all().stream().filter(it -> !lineage.lists(it.info())).count();
+    if (count == 0 || context.nanos() < copyingUntil) {
+      done.accept(resultOf(count));
+    }
+  }
+
+  private static Result resultOf(long number) {
+    return new Result.Messages(new Page(0, number, number, new byte[0]));
   }
 
   void tick() {
