@@ -161,11 +161,26 @@ public final class HistoryCheck {
             ends().stream().map(LogMessage.LaneEnd::lane).toList(),
             verdict -> {
               comparison = null;
+              if (verdict == Verdict.UNKNOWN && hasServed(leader, term)) {
+                return; // Its next append begins another comparison.
+              }
               comparedAt = applied;
               onAnswer(leader, new LogMessage.OfHistory(applied.get(), verdict));
               onCompared.run();
             });
     comparison.askNext();
+  }
+
+  /** If not, it may be silent until it has refilled this replica, which must then not wait. */
+  private boolean hasServed(ReplicaId leader, int term) {
+    List<ReplicaId> voters = listedVoters();
+    long machines =
+        voters.stream().map(it -> context.machineOf().apply(it.node())).distinct().count();
+    return machines == voters.size()
+        && node.metadata()
+            .log(context.log())
+            .filter(it -> it.leader() == leader.node() && it.term() == term)
+            .isPresent();
   }
 
   public void onRead(PeerMessage.CopierAnswer answer) {
