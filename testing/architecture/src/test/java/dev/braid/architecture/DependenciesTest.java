@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DependenciesTest {
   private static final String BROKER = "dev\\.braid\\.broker\\.";
   private static final String DUTIES = "intake|group|seal|retention|lead|load";
-  private static final String CHECKS = "HistoryCheck|MembersCheck|LastMessages";
+  private static final String CHECKS = "HistoryCheck|MembersCheck|LastMessages|RepeatAudit";
 
   /** The classes of {@code broker.replica} that the node holds, or that pass between the two. */
   private static final String HANDLES = "(Log(Loops|Handle|Host|Summary|News|Report)|LoopLink)\\b";

@@ -405,7 +405,7 @@ final class HistoryCopier {
         then);
   }
 
-  private static List<byte[]> recordsOf(Page page, long most) {
+  static List<byte[]> recordsOf(Page page, long most) {
     List<byte[]> records = new ArrayList<>();
     for (Page.Reader reader = new Page.Reader(page); reader.hasNext() && records.size() < most; ) {
       records.add(reader.nextItem().record());

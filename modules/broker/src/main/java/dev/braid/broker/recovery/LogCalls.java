@@ -1,6 +1,6 @@
 package dev.braid.broker.recovery;
 
-import dev.braid.broker.cluster.NodeContext;
+import dev.braid.broker.cluster.LoopContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Problem;
@@ -15,13 +15,13 @@ final class LogCalls {
   /** Between two pages, so that the log's producers keep most of it. */
   static final long PAUSE_NANOS = 10 * Clock.MILLISECOND;
 
-  private final NodeContext node;
+  private final LoopContext node;
   private final Consumer<PeerMessage.ToLeader> sender;
   private long call;
   private Consumer<Result> onAnswer;
   private boolean closed;
 
-  LogCalls(NodeContext node, Consumer<PeerMessage.ToLeader> sender) {
+  LogCalls(LoopContext node, Consumer<PeerMessage.ToLeader> sender) {
     this.node = node;
     this.sender = sender;
   }

@@ -51,8 +51,12 @@ final class RepeatSearch {
     return counters.size() + found.size() > MOST_ROWS;
   }
 
+  boolean hasFoundAny() {
+    return !found.isEmpty();
+  }
+
   boolean hasFound(byte[] record) {
-    return !found.isEmpty() && found.contains(new Identity(record));
+    return hasFoundAny() && found.contains(new Identity(record));
   }
 
   /** Reads each lane from there to the end that it has by then. */

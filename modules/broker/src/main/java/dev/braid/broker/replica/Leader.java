@@ -1,5 +1,6 @@
 package dev.braid.broker.replica;
 
+import dev.braid.broker.recovery.RepeatAudit;
 import dev.braid.broker.access.OpenCommands;
 import dev.braid.broker.cluster.Adopted;
 import dev.braid.broker.cluster.Change;
@@ -54,6 +55,7 @@ final class Leader {
   private final WatermarkExports exports;
   private final WatermarkImports imports;
   private final LaneReads reads;
+  final RepeatAudit repeats;
   BooleanSupplier mayHaveAnOldCatalog;
   private final LeadProofs proofs;
   final OpenCommands commands = new OpenCommands();
@@ -83,6 +85,7 @@ final class Leader {
         new Intake(
             context, meters, planner, leaderHint, deliveries::onTraced, deliveries::readLane);
     this.reads = new LaneReads(context);
+    this.repeats = new RepeatAudit(context.node(), context.lanes());
     this.proofs = new LeadProofs(context);
     this.restores = intake.newImports();
     this.standbys = new StandbyIntake(context, intake, meters, this::onOffered);
@@ -102,6 +105,7 @@ final class Leader {
     context.proposals().close();
     intake.close();
     proofs.close();
+    repeats.stop();
   }
 
   void apply(Entry entry, byte[] frame) {
@@ -150,6 +154,7 @@ final class Leader {
     if (context.nanos() >= keepAt) {
       keepAt = context.nanos() + KEEP_NANOS;
       housekeeper.tick(mayHaveAnOldCatalog.getAsBoolean());
+      repeats.tick();
     }
     long dueAt = began + Ticks.untilNext(context.node().loop(), context.replica().isIdle());
     context.node().loop().execute(() -> scheduleTick(began, dueAt)); // The clock stands in a task.

@@ -173,7 +173,13 @@ public final class LogLoops {
   }
 
   public void onCopierAnswer(PeerMessage.CopierAnswer answer) {
+    tellAll(it -> it.logs.leaders().forEach(leader -> leader.repeats.onAnswer(answer)));
     tellReplicas(it -> it.onCopierAnswer(answer));
+  }
+
+  /** The node's metadata has just caught up with that peer's. */
+  public void onNewsFrom(int peer) {
+    tellAll(it -> it.logs.laneLogs().forEach(log -> log.members().onNewsFrom(peer)));
   }
 
   public void onHung(PeerMessage.Hung hung) {

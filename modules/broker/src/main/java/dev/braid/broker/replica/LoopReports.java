@@ -125,6 +125,6 @@ final class LoopReports {
         quotas(),
         workers.get(),
         node.marks().counts(),
-        logs.laneLogs().flatMap(it -> it.digests.notices()).toList());
+        Stream.concat(logs.laneLogs().flatMap(it -> it.digests.notices()), logs.leaders().flatMap(it -> it.repeats.notices())).toList());
   }
 }
