@@ -3,6 +3,10 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.protocol.model.MessageId;
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.ArrayList;
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
 import dev.braid.knownbugs.KnownBug;
@@ -158,6 +162,34 @@ class CopiedHistoryTest {
     copyTheOtherHistory();
 
     assertThat(cluster.readAll()).containsOnlyOnceElementsOf(rows);
+  }
+
+  /** Nothing can prevent those repeats, so they are listed. */
+  @Test
+  void thoseThatAreStoredTwiceAreListed() {
+    int forgotten = rollback.ledLogs().getLast();
+    cluster.admin().move(cluster.admin().openLanes("orders").getFirst().id(), forgotten);
+    SimOutbox outbox = cluster.outbox("orders", "payments");
+    goBackWithRowsOf(outbox);
+    replay(outbox);
+    List<String> lines = new ArrayList<>();
+    world.watch((_, line) -> lines.add(line));
+
+    copyTheOtherHistory();
+
+    Map<MessageId, Long> copies =
+        cluster.admin().view().lanes().stream()
+            .flatMap(it -> cluster.admin().read(it.id()).stream())
+            .collect(Collectors.groupingBy(it -> it.id(), Collectors.counting()));
+    assertThat(copies).containsValue(2L).containsValue(1L);
+    String listed = String.join("", lines.stream().filter(it -> it.contains("twice")).toList());
+    copies.forEach((id, count) -> assertThat(listed.contains(id.toString())).isEqualTo(count > 1));
+    cluster.nodes().forEach(it -> it.machine().losePower());
+    cluster.nodes().forEach(SimNode::start);
+    world.runFor(15 * SECOND);
+    assertThat(cluster.nodes())
+        .flatMap(it -> it.broker().report().notices())
+        .anyMatch(it -> it.text().contains("of topic 'orders' are stored twice"));
   }
 
   /** Whether the pause falls between the redirect and the retry depends on the seed. */

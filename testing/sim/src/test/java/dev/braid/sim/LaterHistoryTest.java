@@ -3,6 +3,9 @@ package dev.braid.sim;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.protocol.codec.Tag;
+import dev.braid.broker.cluster.PeerMessage;
+import org.junit.jupiter.api.Test;
 import dev.braid.client.ProducerOptions;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.Format;
@@ -56,6 +59,23 @@ class LaterHistoryTest {
   })
   void theyAreCopiedThoughNoDirectoryHasChanged(int format, Third fate, int sends) {
     start(3, format);
+    loseAndFindAgain(fate, sends);
+  }
+
+  @Test
+  void andInFormat4ThoughTheLeaderIsSlowToAnswer() {
+    start(3, Format.FIRST_ROLLING);
+    int[] lost = {0};
+    cluster.aim().atPeerFrame(it -> isAComparison(it.bytes()) && lost[0]++ < 3).always().drop();
+
+    loseAndFindAgain(Third.DOWN, 200);
+  }
+
+  private static boolean isAComparison(byte[] frame) {
+    return frame[0] == PeerMessage.ReadToCompare.class.getAnnotation(Tag.class).value();
+  }
+
+  private void loseAndFindAgain(Third fate, int sends) {
     List<SimNode> two = List.copyOf(cluster.nodes().subList(0, 2));
     SimNode third = cluster.nodes().getLast();
     List<SimDisk.Backup> copies = two.stream().map(it -> it.machine().disk().backUp()).toList();
