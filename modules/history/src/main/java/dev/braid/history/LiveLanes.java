@@ -1,5 +1,6 @@
 package dev.braid.history;
 
+import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.protocol.model.ClusterView;
@@ -338,7 +339,8 @@ public final class LiveLanes {
     Stream<Long> changed =
         bookmark
             .claims()
-            .filter(it -> ends.containsKey(it.lane()) && !it.fits(ends.get(it.lane())))
+            .filter(it -> ends.containsKey(it.lane()))
+.filter(it -> !it.fits(ends.get(it.lane())) || endsOtherwise(it))
             .map(StampedOffset::lane);
     // A child may not know its parent's end. But only a seal finishes a read with no last time.
     Stream<Long> open =
@@ -358,6 +360,14 @@ public final class LiveLanes {
     if (reopened.isPresent()) {
       throw goneBack(reopened.get(), "other messages");
     }
+  }
+
+  /** Whether a retired lane had another last message, at the same offset. */
+  private boolean endsOtherwise(StampedOffset passed) {
+    return located.values().stream()
+        .flatMap(it -> it.extent.earlier().orElse(List.of()).stream())
+        .filter(it -> it.lane() == passed.lane() && it.end() == passed.next())
+        .anyMatch(it -> passed.contradicts(List.of(new HistoryStamp(it.end() - 1, it.stamp()))));
   }
 
   private static void require(StampedOffset passed, LaneExtent extent) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.protocol.wire.Problem;
+import dev.braid.client.BraidException;
 import dev.braid.client.Admin;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.HistoryStamp;
@@ -28,6 +30,7 @@ class RetiredLaneTest implements Receiver {
   private static final LaneInfo PARENT = lane(1, 0, Range.ALL.end(), 0);
   private static final LaneInfo CHILD = lane(2, 0, Range.ALL.end(), 1, 1L);
   private static final long STAMP = 7;
+  private static final Problem RETIRED = new Problem(Problem.Code.OVERTAKEN, "no such lane");
 
   private final List<String> missing = new ArrayList<>();
   private Bookmark bookmark = new Bookmark(Query.ALL);
@@ -125,6 +128,28 @@ class RetiredLaneTest implements Receiver {
     passRetirementAt(100);
 
     assertRefused(Map.of(lane(3, 0, Range.ALL.end(), 1, PARENT.id()), childAfter(100)));
+  }
+
+  @Test
+  void orHasAsManyOfAnotherHistoryAndItsChildHasBeenRetiredToo() {
+    passRetirementAt(100);
+    LaneInfo grandchild = lane(3, 0, Range.ALL.end(), 2, CHILD.id());
+    var same = new LaneExtent.Earlier(PARENT.id(), Range.ALL, 100, STAMP);
+    var other = new LaneExtent.Earlier(PARENT.id(), Range.ALL, 100, STAMP + 1);
+
+    assertRefused(Map.of(grandchild, child(Optional.of(List.of(other)))));
+    read(Map.of(grandchild, child(Optional.of(List.of(same)))));
+  }
+
+  /** A lane that was sealed again outlasts its child, which knew only its first end. */
+  @Test
+  void orIsAllThatIsLeftOfItsGeneration() {
+    passRetirementAt(100);
+    LaneInfo grandchild = lane(3, 0, Range.ALL.end(), 2, CHILD.id());
+
+    assertRefused(Map.of(PARENT, parent(600, STAMP, CHILD), grandchild, childAfter(100)));
+    read(Map.of(PARENT, parent(100, STAMP, CHILD), grandchild, childAfter(100)));
+    assertThat(missing).isEmpty();
   }
 
   @Test
@@ -270,7 +295,7 @@ class RetiredLaneTest implements Receiver {
                           lanes.entrySet().stream()
                               .filter(it -> it.getKey().id() == (long) arguments[0])
                               .findAny()
-                              .orElseThrow()
+                              .orElseThrow(() -> new BraidException(RETIRED))
                               .getValue();
                       default -> throw new AssertionError(method);
                     });

@@ -1,8 +1,14 @@
 package dev.braid.sim;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.sim.check.Promise;
+import dev.braid.sim.check.Sent;
+import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.cluster.SimGroup;
+import dev.braid.protocol.model.TopicChanges;
 import dev.braid.broker.Tuning;
 import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneExtent;
@@ -15,6 +21,7 @@ import dev.braid.sim.cluster.SimAdmin;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -90,10 +97,9 @@ class LostLineageTest {
     assertThat(cluster.marks()).containsKey("controller.strays_listed");
   }
 
-  /** Once the lane is retired, a bookmark has only its child to ask. */
+  /** Its child knows only its first end, so a bookmark must always be able to ask the lane. */
   @Test
-  @KnownBug(value = "reopened-lane-expires-unreported", failure = "the ends that the child knows")
-  void aSurvivingChildLearnsWhereItsReopenedParentEnded() {
+  void aReopenedParentOutlastsItsMessagesAndItsSurvivingChild() {
     LaneInfo lane = laneOfForgetfulLog();
     LaneInfo child = admin.move(lane.id(), rollback.intactLogs().getLast());
     stopTheOthers();
@@ -106,9 +112,35 @@ class LostLineageTest {
     LaneExtent parent = extentOf(lane);
     assertThat(parent.closed()).isTrue();
     assertThat(parent.end()).isPositive();
+    LaneInfo grandchild = admin.move(child.id(), forgetful);
+    admin.move(grandchild.id(), child.log());
+    var brief = TopicChanges.to(TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofSeconds(1)));
+    admin.call(new Operation.AlterTopic("orders", brief), Result.Done.class);
+    cluster.world().runFor(Tuning.DEFAULT.producerWindowMillis() * 3 * MILLISECOND);
+
+    assertThat(admin.view().lanes()).contains(lane).doesNotContain(child, grandchild);
+    LaneExtent kept = extentOf(lane);
+    assertThat(List.of(kept.start(), kept.end())).containsOnly(parent.end());
+    assertThat(kept.history()).isEqualTo(parent.history());
+    SimGroup group = cluster.group("orders", "later");
+    cluster.worker(group);
+    SimProducer producer = cluster.producer("orders");
+    List<Sent> sends = IntStream.range(0, 200).mapToObj(i -> producer.send("k" + i, "")).toList();
+    cluster.await("all is saved", () -> sends.stream().allMatch(Sent::isSaved));
+    cluster.await(Promise.SAVED, group::hasCaughtUp, group::debt);
+  }
+
+  @Test
+  void aChildKnowsTheHistoryOfItsParentsLastMessage() {
+    LaneInfo lane = laneOfForgetfulLog();
+    rollback.send("orders", List.of(forgetful));
+
+    LaneInfo child = admin.move(lane.id(), rollback.intactLogs().getLast());
+
+    LaneExtent parent = extentOf(lane);
+    long stamp = parent.history().getLast().stamp();
     assertThat(extentOf(child).earlier().orElseThrow())
-        .as("the ends that the child knows")
-        .contains(new LaneExtent.Earlier(lane.id(), lane.range(), parent.end()));
+        .containsExactly(new LaneExtent.Earlier(lane.id(), lane.range(), parent.end(), stamp));
   }
 
   private LaneExtent extentOf(LaneInfo lane) {

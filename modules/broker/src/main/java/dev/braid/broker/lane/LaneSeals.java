@@ -111,7 +111,7 @@ final class LaneSeals {
             lanes.catalog().version(),
             hasNames,
             format < Lane.EARLIER_FORMAT ? Optional.empty() : Optional.of(List.of()));
-    return parents.stream().map(Lane::legacy).reduce(now, Lane.Birth::after);
+    return parents.stream().map(it -> it.legacy(format)).reduce(now, Lane.Birth::after);
   }
 
   Command.Frozen frozen(List<Long> laneIds, int format) {

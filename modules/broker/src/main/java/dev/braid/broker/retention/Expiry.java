@@ -1,5 +1,6 @@
 package dev.braid.broker.retention;
 
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Lane;
@@ -26,6 +27,9 @@ public final class Expiry {
 
   /** Parents, in any log, that have answered. */
   private final Set<Long> expired = new HashSet<>();
+
+  /** Those that will never be retired, and have nothing left. */
+  private final Set<Long> kept = new HashSet<>();
 
   Expiry(LeaderContext context) {
     this.context = context;
@@ -89,9 +93,30 @@ public final class Expiry {
     expired.add(answer.lane());
   }
 
+  /** Tells the children of lanes that would otherwise be retired now. */
+  void keep(Set<Long> spent) {
+    if (spent.isEmpty()) {
+      return;
+    }
+    for (LaneInfo child : context.metadata().lineage().lanes()) {
+      child.parents().stream()
+          .filter(spent::contains)
+          .forEach(it -> context.node().peers().sendToLeader(new PeerMessage.Kept(child.log(), it)));
+    }
+  }
+
+  public void onKept(PeerMessage.Kept news) {
+    kept.add(news.lane());
+  }
+
+  boolean isKept(long parent) {
+    return kept.contains(parent);
+  }
+
   /** Forgets the lanes that are gone. */
   void prune() {
     doomed.keySet().removeIf(lane -> context.lanes().get(lane) == null);
+    kept.removeIf(lane -> !context.metadata().lineage().hasLane(lane));
     expired.removeIf(lane -> !context.metadata().lineage().hasLane(lane));
   }
 }

@@ -1,5 +1,7 @@
 package dev.braid.broker.retention;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
@@ -68,12 +70,14 @@ final class Retention {
             .collect(
                 Collectors.groupingBy(
                     lane -> lane.info().topic(), TreeMap::new, Collectors.toList()));
+    Set<Long> kept = new HashSet<>();
     byTopic.forEach(
         (topic, lanes) ->
-            catalog.topic(topic).ifPresent(info -> retain(info.settings(), lanes, now)));
+            catalog.topic(topic).ifPresent(info -> retain(info.settings(), lanes, now, kept)));
+    expiry.keep(kept);
   }
 
-  private void retain(TopicSettings settings, List<Lane> lanes, long now) {
+  private void retain(TopicSettings settings, List<Lane> lanes, long now, Set<Long> kept) {
     int lastOversize = lastSegmentOverSize(settings, lanes);
     long mostOpenMillis = Math.min(settings.retentionMillis(), MAX_OPEN_MILLIS);
     for (Lane lane : lanes) {
@@ -94,11 +98,18 @@ final class Retention {
       boolean cleared = (due || expiry.isDoomed(lane)) && expiry.clearParents(lane);
       if (due && cleared && trimsUnderWay < TRIMS_PER_REVIEW) {
         trim(lane, mayDrop);
+      } else if (isResealed(lane) && mayRetire(lane, settings, now)) {
+        kept.add(lane.id());
       } else if (mayRetire(lane, settings, now)) {
         context.mark("lane.retired");
         context.proposals().add(new Command.Retire(lane.id()));
       }
     }
+  }
+
+  /** Its children may be of another history, so only its record tells a reader how it ended. */
+  private boolean isResealed(Lane lane) {
+    return lane.keepsParked() && context.node().format().get() >= Lane.RESEALED_FORMAT;
   }
 
   /** Drops the oldest runs that pass a test. Only the disk may know which is the first to stay. */
@@ -176,6 +187,7 @@ final class Retention {
         && lane.lastStampMillis() < context.lanes().forgottenBeforeMillis()
         && lineage.sealOf(lane.id()).isPresent()
         && lane.info().parents().stream()
+            .filter(id -> !expiry.isKept(id))
             .noneMatch(id -> lineage.hasLane(id) && !lineage.isReused(id, lane.info()))
         && lane.seal().orElseThrow().timeMillis() < context.lanes().forgottenBeforeMillis()
         && (lane.end() > 0

@@ -30,8 +30,12 @@ public record LaneExtent(
     @Since(5) long timeMillis,
     @Since(5) Optional<List<Earlier>> earlier,
     @Since(5) List<HistoryStamp> history) {
-  /** An ancestor, and the offset at which it was sealed. */
-  public record Earlier(long lane, Range range, long end) {}
+  /** An ancestor, the offset at which it was sealed, and the history stamp of its last message. */
+  public record Earlier(long lane, Range range, long end, @Since(6) long stamp) {
+    public Earlier(long lane, Range range, long end) {
+      this(lane, range, end, HistoryStamp.UNKNOWN);
+    }
+  }
 
   public LaneExtent(
       long start,
