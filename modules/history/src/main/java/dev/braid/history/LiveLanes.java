@@ -1,10 +1,10 @@
 package dev.braid.history;
 
-import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Era;
+import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneExtent;
@@ -340,7 +340,7 @@ public final class LiveLanes {
         bookmark
             .claims()
             .filter(it -> ends.containsKey(it.lane()))
-.filter(it -> !it.fits(ends.get(it.lane())) || endsOtherwise(it))
+            .filter(it -> !it.fits(ends.get(it.lane())) || endsOtherwise(it))
             .map(StampedOffset::lane);
     // A child may not know its parent's end. But only a seal finishes a read with no last time.
     Stream<Long> open =

@@ -6,15 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.braid.protocol.wire.Problem;
-import dev.braid.client.BraidException;
 import dev.braid.client.Admin;
+import dev.braid.client.BraidException;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.wire.Problem;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;

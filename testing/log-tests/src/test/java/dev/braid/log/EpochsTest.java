@@ -5,7 +5,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.replica.Outage;
 import dev.braid.log.store.Recovery;
 import dev.braid.protocol.model.NodeReport.Role;
@@ -85,10 +84,6 @@ class EpochsTest {
 
   @ParameterizedTest(name = "the third replica is {0}")
   @ValueSource(strings = {"in sync", "behind"})
-  @KnownBug(
-      value = "superseded-by-an-old-disk",
-      failure = "1 acknowledgements among .*lost data, and waits",
-      cases = "behind")
   void aLogOutlivesALossWhileAnOldDiskCatchesUp(String third) {
     SimDisk.Backup old = supersede(false);
     if (third.equals("in sync")) {
@@ -97,7 +92,8 @@ class EpochsTest {
     }
     cluster.lose = letter -> letter.message() instanceof LogMessage.Append;
     SimDisk.Backup successor = swap(old);
-    cluster.await("it has joined", () -> swapped.role() == Role.CATCHING_UP);
+    cluster.world.runUntil(() -> swapped.role() == Role.CATCHING_UP, 10 * SECOND);
+    assertThat(swapped.role() == Role.CATCHING_UP || third.equals("behind")).as("joined").isTrue();
     leader.machine.kill();
     cluster.heal();
     cluster.world.runFor(10 * SECOND);
@@ -107,6 +103,20 @@ class EpochsTest {
       cluster.world.runFor(SECOND);
       swapped.run(swapped.replica::vouch);
     }
+    cluster.write(1);
+  }
+
+  @Test
+  void theOldDiskJoinsOnceTheThirdHasCaughtUp() {
+    SimDisk.Backup old = supersede(false);
+    cluster.lose = letter -> letter.message() instanceof LogMessage.Append;
+    swap(old);
+    cluster.world.runFor(SECOND);
+
+    cluster.heal();
+
+    cluster.await("it has caught up", () -> swapped.role() == Role.FOLLOWER);
+    leader.machine.kill();
     cluster.write(1);
   }
 

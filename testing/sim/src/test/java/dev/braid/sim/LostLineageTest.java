@@ -4,22 +4,21 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.sim.check.Promise;
-import dev.braid.sim.check.Sent;
-import dev.braid.sim.cluster.SimProducer;
-import dev.braid.sim.cluster.SimGroup;
-import dev.braid.protocol.model.TopicChanges;
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
+import dev.braid.sim.check.Promise;
+import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimAdmin;
 import dev.braid.sim.cluster.SimCluster;
+import dev.braid.sim.cluster.SimGroup;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.World;
 import java.time.Duration;
 import java.util.List;
@@ -114,7 +113,9 @@ class LostLineageTest {
     assertThat(parent.end()).isPositive();
     LaneInfo grandchild = admin.move(child.id(), forgetful);
     admin.move(grandchild.id(), child.log());
-    var brief = TopicChanges.to(TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofSeconds(1)));
+    var brief =
+        TopicChanges.to(
+            TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofSeconds(1)));
     admin.call(new Operation.AlterTopic("orders", brief), Result.Done.class);
     cluster.world().runFor(Tuning.DEFAULT.producerWindowMillis() * 3 * MILLISECOND);
 
@@ -123,6 +124,7 @@ class LostLineageTest {
     assertThat(List.of(kept.start(), kept.end())).containsOnly(parent.end());
     assertThat(kept.history()).isEqualTo(parent.history());
     SimGroup group = cluster.group("orders", "later");
+    group.owedSince(cluster.world().now());
     cluster.worker(group);
     SimProducer producer = cluster.producer("orders");
     List<Sent> sends = IntStream.range(0, 200).mapToObj(i -> producer.send("k" + i, "")).toList();

@@ -35,7 +35,7 @@ public final class LastChanges {
       @Since(3) List<History.Point> recovered,
       @Since(4) List<Displaced> displaced,
       @Since(CREATIONS_FORMAT) List<Creation> creations,
- @Since(OldFolders.FORMAT) List<OldFolders.Image> oldFolders) {}
+      @Since(OldFolders.FORMAT) List<OldFolders.Image> oldFolders) {}
 
   private final Map<Integer, Long> seenAt = new TreeMap<>();
   private final Map<Integer, Creation> creations = new TreeMap<>();
@@ -83,7 +83,12 @@ public final class LastChanges {
 
   private static boolean isLasting(Change change, ClusterMetadata before) {
     return switch (change) {
-      case Change.TermBegun _, Change.Arbitrated _, Change.LogsHeard _, Change.FolderRefused _, Change.FolderSettled _ -> false;
+      case Change.TermBegun _,
+          Change.Arbitrated _,
+          Change.LogsHeard _,
+          Change.FolderRefused _,
+          Change.FolderSettled _ ->
+          false;
       case Change.NodeChanged(NodeStatus now) ->
           before.node(now.id()).filter(it -> it.draining() == now.draining()).isEmpty();
       case Change.LogLed led ->
@@ -172,7 +177,8 @@ public final class LastChanges {
             Optional.of(idGiven),
             recovered,
             displaced,
-            List.copyOf(creations.values()), oldFolders.image()));
+            List.copyOf(creations.values()),
+            oldFolders.image()));
   }
 
   /** Where an earlier release kept less, any change up to these may have been of the worst kind. */
@@ -180,7 +186,15 @@ public final class LastChanges {
     Image image =
         images.isEmpty()
             ? new Image(
-                version, 0, List.of(), false, Optional.empty(), List.of(), List.of(), List.of(), List.of())
+                version,
+                0,
+                List.of(),
+                false,
+                Optional.empty(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of())
             : images.getFirst();
     lasting = image.lasting;
     restarted = image.restarted;

@@ -1,12 +1,12 @@
 package dev.braid.broker.controller;
 
-import dev.braid.protocol.model.Address;
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.cluster.LastChanges;
 import dev.braid.broker.cluster.StartingLanes;
 import dev.braid.broker.cluster.Tenant;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;

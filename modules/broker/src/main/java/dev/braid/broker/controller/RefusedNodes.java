@@ -70,7 +70,8 @@ final class RefusedNodes {
     List<Heard> stopped = heard.values().stream().filter(it -> !it.runs(now)).toList();
     heard.values().removeAll(stopped);
     return stopped.stream()
-        .<Change>map(it -> new Change.FolderRefused(it.node.id(), it.node.address(), it.incarnation))
+        .<Change>map(
+            it -> new Change.FolderRefused(it.node.id(), it.node.address(), it.incarnation))
         .toList();
   }
 

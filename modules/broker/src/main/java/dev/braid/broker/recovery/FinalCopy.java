@@ -1,6 +1,5 @@
 package dev.braid.broker.recovery;
 
-import java.util.stream.Stream;
 import dev.braid.broker.WrongFolderException;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NodeContext;
@@ -19,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -149,10 +149,10 @@ final class FinalCopy implements CopyTarget, Connection.Listener {
 
   private String onCopied() {
     report.onCopied();
-    return         "this node has another history than its cluster, which now has all its messages. Groups"
-            + " may get them late, or again. Start the node on an empty folder, unless another"
-            + " has taken its place. Before the copy: "
-            + refusal;
+    return "this node has another history than its cluster, which now has all its messages. Groups"
+        + " may get them late, or again. Start the node on an empty folder, unless another"
+        + " has taken its place. Before the copy: "
+        + refusal;
   }
 
   @Override

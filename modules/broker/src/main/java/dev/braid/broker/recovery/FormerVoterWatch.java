@@ -1,6 +1,5 @@
 package dev.braid.broker.recovery;
 
-import java.util.Optional;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.FormerVoters;
 import dev.braid.broker.cluster.NodeContext;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**

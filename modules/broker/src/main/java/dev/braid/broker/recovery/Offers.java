@@ -51,7 +51,9 @@ public final class Offers {
   }
 
   public void onOfferRefused(PeerMessage.OfferRefused answer) {
-    if (answer.incarnation() != fence.incarnation() || hasController.getAsBoolean() || offeredTo == null) {
+    if (answer.incarnation() != fence.incarnation()
+        || hasController.getAsBoolean()
+        || offeredTo == null) {
       return;
     } else if (answer.forGood()) {
       finalCopy.endWithNoCopy(

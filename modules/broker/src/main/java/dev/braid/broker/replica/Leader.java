@@ -1,6 +1,5 @@
 package dev.braid.broker.replica;
 
-import dev.braid.broker.recovery.RepeatAudit;
 import dev.braid.broker.access.OpenCommands;
 import dev.braid.broker.cluster.Adopted;
 import dev.braid.broker.cluster.Change;
@@ -22,6 +21,7 @@ import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.load.LogDelay;
 import dev.braid.broker.load.Meter;
 import dev.braid.broker.load.Meters;
+import dev.braid.broker.recovery.RepeatAudit;
 import dev.braid.broker.retention.Housekeeper;
 import dev.braid.broker.seal.SealBudget;
 import dev.braid.broker.seal.SealPlanner;

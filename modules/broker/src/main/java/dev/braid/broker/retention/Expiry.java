@@ -1,11 +1,11 @@
 package dev.braid.broker.retention;
 
-import dev.braid.protocol.model.LaneInfo;
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -101,7 +101,8 @@ public final class Expiry {
     for (LaneInfo child : context.metadata().lineage().lanes()) {
       child.parents().stream()
           .filter(spent::contains)
-          .forEach(it -> context.node().peers().sendToLeader(new PeerMessage.Kept(child.log(), it)));
+          .forEach(
+              it -> context.node().peers().sendToLeader(new PeerMessage.Kept(child.log(), it)));
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.braid.broker.retention;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
@@ -9,9 +7,11 @@ import dev.braid.broker.lane.Run;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.storage.PageReader;
 import dev.braid.protocol.model.TopicSettings;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;

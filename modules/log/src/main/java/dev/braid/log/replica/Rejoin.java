@@ -91,6 +91,10 @@ final class Rejoin {
     }
   }
 
+  boolean tryToConclude(OpenLog open, Directive directive) {
+    return restartCheck.tryToConclude(open.applier.views(), open.tail.last(), directive);
+  }
+
   void tick(OpenLog open, boolean caughtUp, List<ReplicaId> voters) {
     if (open.hasJoined()) {
       pledges.review(open, caughtUp && !trust.isMarked(), voters);

@@ -64,6 +64,12 @@ final class RestartCheck {
   private Round round = Round.FIRST;
   private long nonce;
 
+  /** Whether it has found that another disk has taken its place, and has yet to take that back. */
+  private boolean replaced;
+
+  /** The most that the other disk can have acknowledged; or null. */
+  private Point ofSuccessor;
+
   private long askAt;
   private boolean warned;
 
@@ -167,6 +173,7 @@ final class RestartCheck {
       context.marks().hit("log.superseded");
       LOG.warn("log {}: another disk has acted as this replica since this one did", context.log());
     }
+    replaced = context.epochs().of(context.self()) != 0;
     trust.onLoss();
     round = round == Round.SECOND ? Round.FIRST : round;
   }
@@ -196,6 +203,9 @@ final class RestartCheck {
   /** What it is waiting for, in an operator's words. */
   String describe(List<Members> own, Directive directive) {
     Set<ReplicaId> missing = missing(own, directive);
+    if (missing.isEmpty() && ofSuccessor != null) {
+      return "and waits for its peers to level their logs, in case its successor is still needed";
+    }
     List<Integer> lost =
         missing.stream().filter(testimonies::containsKey).map(ReplicaId::node).toList();
     return lost.isEmpty()
@@ -305,19 +315,34 @@ final class RestartCheck {
   }
 
   /** Says whether the inquiry is over. A vouch ends it, or lifts the floor if it has ended. */
-  boolean tryToConclude(List<Members> own, Directive directive) {
+  boolean tryToConclude(List<Members> own, Point last, Directive directive) {
     forgetSuperseded();
     if (trust.takeVouch()) {
       floor = Point.START;
     } else if (!isOver() && round != Round.SAVING_EPOCH) {
       if (missing(own, directive).isEmpty()) {
-        endRound(own, directive, Optional.empty());
+        if (!needsSuccessor(own, last)) {
+          endRound(own, directive, Optional.empty());
+        }
       } else {
         findPledge(own, directive)
             .ifPresent(it -> endRound(own, directive, it.bondOf(context.self())));
       }
     }
     return isOver();
+  }
+
+  /**
+   * A new epoch makes the disk that took this one's place count as lost. So it waits while that one
+   * may hold the second copy of an entry: one more failure would then stop the log for good.
+   */
+  private boolean needsSuccessor(List<Members> own, Point last) {
+    if (!replaced || !isVoter(context.self(), newest(own))) {
+      return false;
+    }
+    ofSuccessor = ofSuccessor == null || highest().isBehind(ofSuccessor) ? highest() : ofSuccessor;
+    List<Point> copies = Stream.concat(Stream.of(last), lastOfVoters()).toList();
+    return copies.size() > 2 && copies.stream().filter(it -> !it.isBehind(ofSuccessor)).count() < 2;
   }
 
   private void endRound(List<Members> own, Directive directive, Optional<Bond> inherited) {
@@ -381,6 +406,8 @@ final class RestartCheck {
 
   private void claimEpoch(List<Members> own, Directive directive, Optional<Bond> inherited) {
     round = Round.SAVING_EPOCH;
+    replaced = false;
+    ofSuccessor = null;
     trust.persist();
     epochs.claimAbove(
         latestEpochOfSelf(),
@@ -409,10 +436,12 @@ final class RestartCheck {
    * A learner is in no quorum, and an entry that only it has would bar every candidate for good.
    */
   private Point highest() {
+    return lastOfVoters().max(Comparator.naturalOrder()).orElse(Point.START);
+  }
+
+  private Stream<Point> lastOfVoters() {
     return testimonies.entrySet().stream()
         .filter(it -> isVoter(it.getKey(), it.getValue().members()))
-        .map(it -> it.getValue().last())
-        .max(Comparator.naturalOrder())
-        .orElse(Point.START);
+        .map(it -> it.getValue().last());
   }
 }
