@@ -10,6 +10,9 @@ Such a node closes its replicas, and runs `HistoryCopier` on each folder before 
 
 Its folder may be of any age. So it copies a lane only from an offset at which the two histories are seen to differ, or if the cluster has yet to reach that lane's birth. Its last line says whether anything may be left.
 
+Before it copies, it has the controller list its folder, and it takes that back only if the copy is complete (`FolderReport`). The controller lists a refused node that falls silent without saying so, too.
+An empty disk at that address settles nothing, since the folder may only have been moved aside. Before, health called such a node no problem 2 s after it had stopped, and forgot it at an election.
+
 ## Options
 
 | Option | Why not |

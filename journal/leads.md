@@ -8,11 +8,10 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | producers | With three clusters of `record/mix.py` on four cores, two runs ended with named sends that had no answer. In one, 136 sends failed for good as unknown, past a producer window of 20 s |
 | nodes | `MembersCheck` counts a restart only once it has an epoch. A replica that was cut off may serve beside one retired disk, while a second has testified and has yet to take one |
 | reads | Each read at a lane's end commits an entry, which may use up a full disk's reserve |
-| rollbacks | In format 4, a replica with [a later history](bugs/later-history-goes-unnoticed.md#limits) may be refilled if its leader is silent for 1 s |
+| rollbacks | In format 4, a replica with [a later history](bugs/later-history-goes-unnoticed.md#limits) may be refilled if a leader that is not yet listed is silent for 1 s |
 | nodes | Once, with `node/directory` unopenable on all five nodes, one ignored the controller's node as newer |
 | switches | Once, a worker was wrongly told that its group was deleted. By reading, both places that say so act on a current directory |
 | the check | `archives_brief`, `mirrors_brief` and `named` have run only on four busy cores, where they broke promises of time and no others. Writes waited up to 7.3 s after a cold start, and once 5.9 s with no fault, while the machine stalled |
-| rollbacks | An incomplete final copy ends with 70, not 2. Once, a read just after "now has all its messages" lacked 17 copies |
 | full disks | A full log saves its uptime twice a minute. Nine logs would use up the default reserve in four months |
 | bookmarks | On seed 91402 of `record/mix.py`, a read left one lane out of its expired ranges, though it ended with 1 |
 | seeds | On d956c5a0, a write waited 5 s in seed 91003805. It passes on later commits, and was not traced |

@@ -28,6 +28,29 @@ Only a voter that has heard a leader within 3 s dials, so one folder that a rest
 | A client refuses a directory that is older than one it has seen | The clients that use their seeds are new ones, which have seen none. Running clients have [since been given](bugs/two-clusters-after-a-rollback.md#what-has-been-fixed) a narrower rule |
 | No log reopens for 500 ms | Every restart beside an outage would pay, even if the other replica led |
 
+## Logs that share a node with the controller
+
+The dial begins only once the controller has left all its nodes. So a log that shared one or two of them had no guard: its three old disks acknowledged a send on three seeds of three.
+Such a log often stops along with the controller, which the seeds excuse only for a log that shares none. Each form below ran seeds 1001 to 1200.
+
+| After most of its voters restart, the log needs | Seeds that failed | `RetiredLogTest` |
+| --- | --- | --- |
+| nothing, as before | BASEFAIL | fails |
+| [a quorum read of the controller](trials/ask-the-controller.patch) | 8, among them 1135, 1152 and 1158 | not run |
+| that, or the word of any node outside it, if one is listed as up | 3: 1094, 1152 and 1158 | not run |
+| **the same, if two are** | 0 | passes |
+
+The word is the ordinary answer to a heartbeat, so it needs no new message, and works in every format. Out of the cluster's reach, old disks hear none. Within it, the answer tells them that they have been replaced.
+With only one node outside, a power cut that this node does not survive looks the same as a retirement, and the log must go on.
+
+PROBE
+
+## Listing the folders
+
+What cannot be prevented must be seen. The metadata lists each folder that the controller's voters leave, and drops it once a node at that address has saved the news (`OldFolders`).
+One such folder is harmless, and to report it would need an operator after every lost machine. So health names them only once all the voters of one controller have left.
+The list of addresses that are dialled could not serve: each node dates its entries by when it noticed them, so a node that had been down would bring back one that was settled.
+
 ## What nothing can notice
 
 Suppose that the later cluster is down, or cannot reach the old disks at their old addresses, and no seed of theirs names it. Every byte that they read and receive is then what it would be after a power cut at the moment of the snapshots.

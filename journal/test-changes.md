@@ -1404,3 +1404,5 @@ No second reader has seen these.
 - `starved-handler-has-no-standby` wanted exactly one standby, and could not set up without it. It now restarts, in turn, every other node to which the worker or its child has a stream. That is two restarts, so its call takes 60 s, not 40. With fb4bf858's client it still restarts the one standby, and ends with 1.
 - `clients/test` no longer wants a standby before the first call. In its place, in each language, a call that starves its client for good must be vouched for at one address, though the first seven vouchers are refused.
 - Its tests of a seek, of `unleased` and of a slow event loop stay, without `standby`. The second no longer wants a call under 100 ms vouched for, which only a standby needed. `late-starved-call-is-vouched-too-late` shows that case on real nodes.
+- `EpochsTest.aLogOutlivesALossWhileAnOldDiskCatchesUp` is unmarked. It waited for the old disk to join, which the fix forbids while the third replica is behind. It now gives that 10 s, and still requires it if the third is in sync.
+- `LostLineageTest.aSurvivingChildLearnsWhereItsReopenedParentEnded` wanted one fix that was not built. Its successor has the same rollback, lets retention pass, and wants the parent itself to give its new end and stamps. `RetiredLaneTest` shows that a bookmark is then refused.

@@ -30,7 +30,7 @@ A bookmark of a5a6928b has no ends, so a read with no `--to` also stops if a lan
 
 No format changes. By reading, a bookmark that was made after a rollback also stops, if a surviving child says that its retired parent had another number of messages than were read.
 
-A lane that is reopened and retired again between two reads [may still go unnoticed](reopened-lane-expires-unreported.md).
+A lane that is reopened and retired again between two reads [is noticed from format 6](reopened-lane-expires-unreported.md).
 
 ## Test
 

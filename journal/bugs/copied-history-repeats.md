@@ -50,6 +50,8 @@ A second model tried to break this argument. **Its verdict is that it holds,** w
 | Hold named sends for a fixed time | The forgotten nodes may stay away for longer |
 | Drop the forgotten log's copy when it returns | Both receipts have been given, and groups may have had both copies |
 
+**The repeats are listed** when the histories meet (`RepeatAudit`). The leader of each lane that is sealed again searches for its messages, and its ancestors', in every other lane that has had their positions. It logs each ID that it finds, and health has a note with the count.
+
 The stop that is possible is already made: a producer that has seen the lost lanes stops.
 
 By reading, with no script:
@@ -61,8 +63,10 @@ By reading, with no script:
 
 The copy begins a second later, reads those lanes once for each lane that it copies, and waits for their logs. Sends that are in doubt in those logs at that moment fail as "unknown". The topic's named producers wait there until 5 s after the copy, so a long copy can outlast their deadlines.
 
+Each later leader of that log searches again, until the lane's messages have expired. It reads one page every 10 ms, so the list of a large lane comes late.
+
 A send that went unanswered, was then redirected, and then fails, says "unknown" where it said "not written". Only a client of this release keeps that doubt.
 
 ## Test
 
-`CopiedHistoryTest`, with a marked test for the case that is left. Without its fix, the redirected retry is stored twice on three seeds of four. No test has over 100,000 repeats, or a child in a log that has no copier.
+`CopiedHistoryTest`, with a marked test for the case that is left, and one that its repeats are listed. Without its fix, the redirected retry is stored twice on three seeds of four. No test has over 100,000 repeats, or a child in a log that has no copier.

@@ -37,13 +37,13 @@ The leaders crashed because MicroRaft answers an append below its commit index b
 By reading, with no script:
 
 - Nothing shows a last entry that the replica never knew to be committed, or a lane whose stamps at that offset retention has dropped.
-- In format 4, a refill goes ahead if the leader has given no page within 1 s. A leader that does not serve is silent, and may need this replica before it can.
+- In format 4, a refill goes ahead if a leader that the directory does not list yet has given no page within 1 s, or one whose voters share a machine. A leader that does not serve is silent, and may need this replica before it can.
 - If the third replica has the higher term, it may win an election. The other two are then set aside, and the log waits, with every message still on a disk.
 
 ## Cost
 
 Two messages of format 5. A replica that returns waits one round trip before it follows. A replaced one keeps its disk space until a voter answers.
-In format 4 that must be the leader. It takes a round trip for each lane, and a refill may begin 1 s later.
+In format 4 that must be the leader. It takes a round trip for each lane, and a refill waits for the comparison.
 
 ## Test
 

@@ -29,6 +29,7 @@ So does a topic whose promotion, or the end of whose restore, the cluster has fo
 ## What is given up
 
 Only [an export](../../docs/export.md#when-there-are-two-histories) reads these. The node deletes nothing, stops with status 2, and says so.
+From format 6 it first has the controller commit that, and health [names the folder](../../docs/recovery.md#old-folders) until an operator dismisses it. Each case needs two changed disks.
 
 - A forgotten topic from before format 5, once the cluster has given out a higher ID, if lane numbers prove nothing. That is so once either side's starting lanes are gone, or the cluster has merged another history.
 - A lane that cannot be compared: retention has dropped the place where the histories part, or both have sealed its parent.
@@ -48,4 +49,4 @@ A restore from snapshots of running nodes that is not declared gets back the mes
 
 ## Test
 
-`UnrepairedRollbackTest`, with a marked case in format 4: the topic that took the forgotten one's lane numbers has been deleted.
+`UnrepairedRollbackTest`, with a marked case in format 4: the topic that took the forgotten one's lane numbers has been deleted. `ListedFoldersTest` shows what health says.

@@ -1,41 +1,40 @@
 # superseded-by-an-old-disk
 
-- Status: open
+- Status: fixed
 - Class: Loss
 - Found by: a tester's reading
 
 ## How it showed
 
-A replaced disk X is admitted again, since its replacement Y was silent for 2 s. Before X has caught up, a second replica is lost for good. If the third was in sync, the log goes on. If it was behind, the log stays stopped even when Y is back, though Y has every message.
+A replaced disk X is admitted again, since its replacement Y was silent for 2 s. Before X has caught up, a second replica L is lost for good. If the third, T, was in sync, the log went on. If it was behind, the log stayed stopped even when Y was back, though Y had every message.
 
 ## Cause
 
-X takes its [epoch](readmitted-disk.md) when it joins, and from then on may acknowledge entries. So Y counts as having lost data, as the guarantees say of any disk whose place is taken. With the lost replica that makes two, and [no command revives such a log](../holes.md#no-command-revives-a-log-from-one-copy).
+X took its [epoch](readmitted-disk.md) at once, and from then on might acknowledge entries. So Y counted as having lost data, as the guarantees say of any disk whose place is taken. With L that made two, and [no command revives such a log](../holes.md#no-command-revives-a-log-from-one-copy).
 
 ## Fix
 
-A trial let a vouch waive the absent witness for a superseded disk. The marked case then passed, but `nobodyMayVouchForASupersededDisk` elected a leader that lacked acknowledged entries. It was dropped.
+A disk that finds itself superseded takes no epoch until two of the three replicas have the last entry of which it was first told (`RestartCheck.needsSuccessor`). Y then holds the second copy of nothing.
+If L is lost before that, Y is still intact, and the log goes on once Y is back and vouched for. If T is in sync, X joins at once, as before.
 
-By this argument, no rule for how X joins mends both cases of the test. Call the lost replica L, and the third T.
+| Option | Why not |
+| --- | --- |
+| Let a vouch waive the absent witness for a superseded disk | Tried. `nobodyMayVouchForASupersededDisk` elected a leader that lacked acknowledged entries |
+| X copies the log before it takes an epoch | A replica that has not joined can copy only closed segments. To close one, L must commit with T, and by then T has all that Y had. So waiting for T does the same, with no copy. It also keeps the case with T in sync, which would stop if L were lost during a copy |
+| X pledges never to work with L | [The Spin model](../trials/old-disks-pledge.patch) held, but it needs a stored format and a release, and does nothing if X fails with L |
+| Stop waiting after some time | L may be lost after that, and X would then supersede Y as before |
 
-Y may count as intact only if X has acknowledged nothing, and with L gone only T can say so. So X would have to tell T before it first acknowledges to L; and, since either may be the one that is lost, tell L before it first acknowledges to T.
-To copy the log before taking an epoch is one such rule. But then X can acknowledge nothing once either is gone, and the case that works today, with T in sync, stops; for good, if X is a restored backup and there is no Y.
-That is the likelier case, so the rule is left as it is. [A pledge](../pledges.md) does not help, since L was lost before there was one.
+This page once argued that no rule for how X joins mends both cases. It had considered only rules about what X holds or has acknowledged, and not one about T.
 
-A second model found a gap in that argument: X can also say what it has acknowledged, if it outlives L, as it does in the test. X could bind itself never to work with L, and leave its term and last entry with T. Y could then count as intact if it had that entry.
-That pledge was [added to the Spin model](../trials/old-disks-pledge.patch), which held in all 5,281,641 states. In some of them Y joins on it.
-But the model makes the pledge, and Y's use of it, one step each. It has no release from the bond, no change of voters, none of the existing pledges, and only true vouches.
-Spin also found no harm when Y was not required to have X's last entry. So the search does not test that rule, and is weak evidence.
-It was not built in the product. It needs a stored format and a release, or X could never work with L again, and a mistake there would turn this stop into a silent loss. It does nothing if X fails with L, and there the argument holds.
+## Limits
 
-So the bug is given up because the trial failed, and not because every fix is impossible. The log refuses to serve, and no disk loses a message.
-
-The way out is [an export](../../docs/export.md#when-a-log-cannot-reopen) of the folders of X, Y and T, which gives every message that any of them has.
+An empty disk does not wait, since a wiped disk has no other to come back. So if a volume is left unmounted while T is behind, and L is lost before the empty disk has caught up, that volume counts as lost too.
+The same holds if L is lost after X has joined, with entries that no other replica has yet. Both need two changed disks. The log then says `lost data too` or names the node that it waits for, and [an export](../../docs/export.md#when-a-log-cannot-reopen) gives every message.
 
 ## Cost
 
-None.
+While T cannot catch up, as behind a cut link to L, X waits too, and the log commits nothing. Before, X would have caught up in its place. Emptying X's folder ends that wait. Under load, X joins about 100 ms later.
 
 ## Test
 
-`EpochsTest.aLogOutlivesALossWhileAnOldDiskCatchesUp`, with one marked case.
+`EpochsTest.aLogOutlivesALossWhileAnOldDiskCatchesUp` and `theOldDiskJoinsOnceTheThirdHasCaughtUp`.

@@ -26,6 +26,8 @@ Old disks that never held the controller are not dialled. So once most voters of
 That check once counted a restart only by its new epoch. So a replica that had been cut off throughout served beside one old disk, if the second testified but could not finish its own check.
 Now a restarted replica that hears another voter inquire counts that one too. Until it is cleared, it follows no leader that has not restarted.
 
+A log that shares one or two nodes with the controller had no such check, and its old disks acknowledged sends. It now needs that read, or the word of any other node whose directory still lists it. [The journal](../retired-controller.md#logs-that-share-a-node-with-the-controller) has the forms that failed.
+
 A second cluster that is found [copies its messages](../final-copy.md) to the later one, and then stops.
 
 A client that has seen the later history refuses the earlier one. Each node tells its clients the generations of the controller's oldest and newest voters (`Reply.Voters`). `Link` believes nothing from a node whose newest is older than any oldest that it has heard.
@@ -33,8 +35,11 @@ The directory's version could not serve: the second cluster's rises too, and a c
 
 ## What is left
 
-Old disks of a log that shared a node with the controller wait 500 ms, and then serve if no dial has come: the later cluster is down, frozen or cut off from them. Those of a whole controller [cannot tell this from a power cut](../retired-controller.md#what-nothing-can-notice).
+Old disks of a whole controller, and of the logs that were wholly on its nodes, wait 500 ms, and then serve if no dial has come: the later cluster is down, frozen or cut off from them. They [cannot tell this from a power cut](../retired-controller.md#what-nothing-can-notice).
 The later cluster lacks what they acknowledge until it finds them, and for good if it never does. So empty a retired node's folder.
+The same goes for a log that shared a node with the controller, if its directory listed fewer than two other nodes as up, or if a fourth node with an old directory answers it. Each case needs two changed disks.
+
+**It is loud,** from format 6. Once the controller has left all the nodes that it had, health [names each folder](../../docs/recovery.md#old-folders) that it has not seen since, until an operator dismisses it. So it does a second cluster's folder that could not be copied. Nothing can see a snapshot of a node that was drained as it ran.
 
 That case is given up, since no fix is possible while a power cut heals with no operator (N6). A second model tried to break the argument, and could not.
 
@@ -56,10 +61,9 @@ By reading, with no script:
 ## Cost
 
 Once three voters have left, each voter makes five dials a second to each of up to twelve addresses. For half a second after its restart, a node confirms no map, and as a leader takes no command or append.
-While the controller is down, a log [waits](restart-without-a-controller.md) if two of its voters restart together, or one while another is catching up. A vouch or `trust-disk` ends that wait. A log that shares a node with the controller has none.
+While the controller is down, a log [waits](restart-without-a-controller.md) if two of its voters restart together, or one while another is catching up. A vouch or `trust-disk` ends that wait. A log that shares a node with the controller waits only while no other node answers.
 A running client refuses a node that has missed the whole of the controller's move, until that has caught up.
-The wait was first built for every log. Writes then waited over 5 s in 4 seeds of 200 (1135, 1151, 1152 and 1158).
 
 ## Test
 
-`RetiredControllerTest`, with a marked test for the case that is left; on real processes, `LostNewsIT`.
+`RetiredControllerTest`, with a marked test for the case that is left; `RetiredLogTest` and `ListedFoldersTest`; on real processes, `LostNewsIT`.

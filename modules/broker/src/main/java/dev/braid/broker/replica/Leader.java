@@ -216,7 +216,6 @@ final class Leader {
       case PeerMessage.Await await -> deliveries.onAwait(from, await);
       case PeerMessage.Finished finished -> deliveries.onFinished(finished);
       case PeerMessage.Expire expire -> housekeeper.expiry().onExpire(from, expire);
-      case PeerMessage.Kept kept -> housekeeper.expiry().onKept(kept);
       case PeerMessage.Expired expired -> housekeeper.expiry().onExpired(expired);
       case PeerMessage.ReadToCompare _, PeerMessage.CopyIn _ ->
           onCopierQuestion(message, answer -> context.node().peers().send(from, answer));

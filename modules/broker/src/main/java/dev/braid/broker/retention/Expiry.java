@@ -82,7 +82,7 @@ public final class Expiry {
       context
           .node()
           .peers()
-          .send(from, new PeerMessage.Expired(question.fromLog(), question.lane()));
+          .send(from, new PeerMessage.Expired(question.fromLog(), question.lane(), false));
     }
     if (lane != null) {
       doomed.merge(lane.id(), question.catalogVersion(), Math::max);
@@ -91,6 +91,9 @@ public final class Expiry {
 
   public void onExpired(PeerMessage.Expired answer) {
     expired.add(answer.lane());
+    if (answer.kept()) {
+      kept.add(answer.lane());
+    }
   }
 
   /** Tells the children of lanes that would otherwise be retired now. */
@@ -101,13 +104,9 @@ public final class Expiry {
     for (LaneInfo child : context.metadata().lineage().lanes()) {
       child.parents().stream()
           .filter(spent::contains)
-          .forEach(
-              it -> context.node().peers().sendToLeader(new PeerMessage.Kept(child.log(), it)));
+          .map(it -> new PeerMessage.Expired(child.log(), it, true))
+          .forEach(context.node().peers()::sendToLeader);
     }
-  }
-
-  public void onKept(PeerMessage.Kept news) {
-    kept.add(news.lane());
   }
 
   boolean isKept(long parent) {
