@@ -16,7 +16,6 @@ import dev.braid.log.store.Entry;
 import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LogInfo;
-import dev.braid.protocol.model.NodeInfo;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
@@ -121,7 +120,7 @@ final class ControllerLeader {
     this.metadata = metadata;
     this.receipts = receipts;
     this.lostChanges = new LostChanges(node, metadata);
-    this.refused = new RefusedNodes(metadata);
+    this.refused = new RefusedNodes(node, metadata, lostChanges);
     this.hints = new Hints(metadata);
     this.uses = new NodeUses(metadata);
     this.loadShares = new LoadShares(node);
@@ -141,7 +140,7 @@ final class ControllerLeader {
       // If this replica still leads, that node is of another history, or will be once a term has
       // begun in this one. It does not count. It is sent this metadata, to judge the fork.
       if (forked && restarts.isRecorded()) {
-        refused.onRefused(heartbeat.node(), heartbeat.incarnation(), node.nanos());
+        refused.onRefused(heartbeat.node(), heartbeat.incarnation());
         node.peers().answer(heartbeat, metadata, node.id(), LogLoads.UNKNOWN);
       }
       propose();
@@ -205,21 +204,6 @@ final class ControllerLeader {
             task.run();
           }
         });
-  }
-
-  private void refuse(PeerMessage.Introduce stranger) {
-    NodeInfo it = stranger.node();
-    if (lostChanges.awaitsLaterDisk(it.id(), stranger.incarnation())) {
-      node.peers().sendToAddress(it.address(), whole()); // It offers its own, or stops.
-    } else if (metadata.lacks(stranger.point()) && !lostChanges.mayYetAdmit(it.id())) {
-      refused.onRefused(it, stranger.incarnation(), node.nanos());
-      var notice = new PeerMessage.OtherHistory(it.id(), stranger.incarnation(), whole());
-      node.peers().sendToAddress(it.address(), notice);
-    }
-  }
-
-  private PeerMessage.Update whole() {
-    return PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
   }
 
   /** What is {@code committed} takes effect, even if its answer is that some log is unavailable. */
@@ -298,7 +282,7 @@ final class ControllerLeader {
       changes.addAll(adoptions.confirmations());
     }
     takeNews(changes);
-    strangers.forEach(stranger -> afterCommit(() -> refuse(stranger)));
+    strangers.forEach(stranger -> afterCommit(() -> refused.refuse(stranger)));
     strangers.clear();
     news.addAll(epochNews);
     epochNews.clear();

@@ -2,6 +2,7 @@ package dev.braid.broker.controller;
 
 import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.OldFolders;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.protocol.model.Address;
@@ -31,15 +32,34 @@ final class RefusedNodes {
     }
   }
 
+  private final NodeContext node;
   private final ClusterMetadata metadata;
+  private final LostChanges lostChanges;
   private final SequencedMap<Address, Heard> heard = new LinkedHashMap<>();
 
-  RefusedNodes(ClusterMetadata metadata) {
+  RefusedNodes(NodeContext node, ClusterMetadata metadata, LostChanges lostChanges) {
+    this.node = node;
     this.metadata = metadata;
+    this.lostChanges = lostChanges;
   }
 
-  void onRefused(NodeInfo node, long incarnation, long now) {
-    heard.put(node.address(), new Heard(node, incarnation, now));
+  void refuse(PeerMessage.Introduce stranger) {
+    NodeInfo it = stranger.node();
+    if (lostChanges.awaitsLaterDisk(it.id(), stranger.incarnation())) {
+      node.peers().sendToAddress(it.address(), whole()); // It offers its own, or stops.
+    } else if (metadata.lacks(stranger.point()) && !lostChanges.mayYetAdmit(it.id())) {
+      onRefused(it, stranger.incarnation());
+      var notice = new PeerMessage.OtherHistory(it.id(), stranger.incarnation(), whole());
+      node.peers().sendToAddress(it.address(), notice);
+    }
+  }
+
+  private PeerMessage.Update whole() {
+    return PeerMessage.Update.from(metadata, PeerMessage.Update.WHOLE, node.id());
+  }
+
+  void onRefused(NodeInfo other, long incarnation) {
+    heard.put(other.address(), new Heard(other, incarnation, node.nanos()));
     if (heard.size() > MOST_NODES) {
       heard.pollFirstEntry();
     }
