@@ -1406,3 +1406,4 @@ No second reader has seen these.
 - Its tests of a seek, of `unleased` and of a slow event loop stay, without `standby`. The second no longer wants a call under 100 ms vouched for, which only a standby needed. `late-starved-call-is-vouched-too-late` shows that case on real nodes.
 - `EpochsTest.aLogOutlivesALossWhileAnOldDiskCatchesUp` is unmarked. It waited for the old disk to join, which the fix forbids while the third replica is behind. It now gives that 10 s, and still requires it if the third is in sync.
 - `LostLineageTest.aSurvivingChildLearnsWhereItsReopenedParentEnded` wanted one fix that was not built. Its successor has the same rollback, lets retention pass, and wants the parent itself to give its new end and stamps. `RetiredLaneTest` shows that a bookmark is then refused.
+- The check's `restores` now wants health to be degraded once a newer folder's node has stopped, and then dismisses that folder, as an operator must.

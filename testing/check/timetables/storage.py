@@ -279,6 +279,8 @@ def restores(s):
             s.fact("O11", within(20, lambda: process.poll() is not None), f"node {stranger} runs on, on a folder that is newer than the backup")
             process.kill()
             process.wait()
+            s.fact("O2", not s.is_healthy(), f"it is called healthy, though node {stranger} has left a newer folder")
+            s.command(f"node dismiss 10.0.0.{stranger}:7400")
     with s.fault("node 4 joins with an empty folder"):
         s.wipe(4)
         s.start(4)

@@ -77,7 +77,19 @@ class ListedFoldersTest {
   }
 
   @Test
-  void soDoesOneWhoseNodeIsKilledAsItIsRefused() {
+  void oneThatIsDismissedAtOnceStaysSo() {
+    SimNode added = forgetANode();
+    cluster.admin().call(new Operation.DeleteTopic("orders"), Result.Done.class);
+    runUntilItStops(added);
+
+    dismiss(added);
+    world.runFor(5 * SECOND);
+
+    assertThat(problems()).isEmpty();
+  }
+
+  @Test
+  void oneWhoseNodeIsKilledAsItIsRefusedIsNamedUntilItIsCopied() {
     SimNode added = forgetANode();
     cluster.aim().atLogLine("this node copies its messages there", it -> it.kill());
 

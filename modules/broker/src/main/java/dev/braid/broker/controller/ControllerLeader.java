@@ -192,7 +192,6 @@ final class ControllerLeader {
   }
 
   void onFolderReport(Change change) {
-    refused.onReported(change);
     news.add(change);
     propose();
   }
@@ -463,6 +462,7 @@ final class ControllerLeader {
       throw new RolledBackException(Ids.CONTROLLER_LOG, "a node has a newer directory");
     }
     lostChanges.onApplied();
+    refused.forgetListed();
     lostChanges.tellUnseenNodes();
     answers.forEach(Runnable::run);
     answers.clear();

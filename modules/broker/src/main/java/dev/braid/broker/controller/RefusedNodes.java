@@ -30,6 +30,10 @@ final class RefusedNodes {
     boolean runs(long now) {
       return now - at < SILENT_NANOS;
     }
+
+    Change listing() {
+      return new Change.FolderRefused(node.id(), node.address(), incarnation);
+    }
   }
 
   private final NodeContext node;
@@ -60,6 +64,7 @@ final class RefusedNodes {
 
   void onRefused(NodeInfo other, long incarnation) {
     heard.put(other.address(), new Heard(other, incarnation, node.nanos()));
+    forgetListed();
     if (heard.size() > MOST_NODES) {
       heard.pollFirstEntry();
     }
@@ -75,11 +80,9 @@ final class RefusedNodes {
         : Optional.empty();
   }
 
-  /** A node that ends by itself says what has become of its folder. */
-  void onReported(Change change) {
-    if (change instanceof Change.FolderSettled it) {
-      heard.remove(it.address());
-    }
+  /** A node that ends by itself has its folder listed first, and may then have it settled. */
+  void forgetListed() {
+    heard.values().removeIf(it -> !metadata.isNews(it.listing()));
   }
 
   /** Lists the folders of those that have stopped, if the format allows. */
@@ -89,10 +92,7 @@ final class RefusedNodes {
     }
     List<Heard> stopped = heard.values().stream().filter(it -> !it.runs(now)).toList();
     heard.values().removeAll(stopped);
-    return stopped.stream()
-        .<Change>map(
-            it -> new Change.FolderRefused(it.node.id(), it.node.address(), it.incarnation))
-        .toList();
+    return stopped.stream().map(Heard::listing).toList();
   }
 
   Stream<NodeReport.Notice> notices(long now) {
