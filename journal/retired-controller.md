@@ -33,17 +33,18 @@ Only a voter that has heard a leader within 3 s dials, so one folder that a rest
 The dial begins only once the controller has left all its nodes. So a log that shared one or two of them had no guard: its three old disks acknowledged a send on three seeds of three.
 Such a log often stops along with the controller, which the seeds excuse only for a log that shares none. Each form below ran seeds 1001 to 1200.
 
-| After most of its voters restart, the log needs | Seeds that failed | `RetiredLogTest` |
+| After most of its voters restart, the log needs | Seeds that failed | Other tests |
 | --- | --- | --- |
-| nothing, as before | BASEFAIL | fails |
-| [a quorum read of the controller](trials/ask-the-controller.patch) | 8, among them 1135, 1152 and 1158 | not run |
-| that, or the word of any node outside it, if one is listed as up | 3: 1094, 1152 and 1158 | not run |
-| **the same, if two are** | 0 | passes |
+| [a quorum read of the controller](trials/ask-the-controller.patch) | 8, among them 1135, 1152 and 1158 | |
+| that, or the word of any node outside it, if one is listed as up | 3: 1094, 1152 and 1158 | |
+| the same, if two are | 0 | `RolledBackCatalogTest` fails |
+| **the same, if three are** | 0 | |
 
 The word is the ordinary answer to a heartbeat, so it needs no new message, and works in every format. Out of the cluster's reach, old disks hear none. Within it, the answer tells them that they have been replaced.
-With only one node outside, a power cut that this node does not survive looks the same as a retirement, and the log must go on.
+The log can lose all the nodes outside it to a power cut, if there is one, or to the controller's outage, if there are two. That looks the same as a retirement, and the tests require it to go on. So a cluster of five or fewer keeps the bug.
 
-PROBE
+**The cost.** A log that can reach only its own three nodes, two of which have restarted, now waits for a vouch. No seed has drawn that, and one that did would fail.
+Nine nodes lost power, and one of the controller's never returned. The quorum read then stopped all 9 logs. This form stops 6, as before.
 
 ## Listing the folders
 

@@ -1407,3 +1407,4 @@ No second reader has seen these.
 - `EpochsTest.aLogOutlivesALossWhileAnOldDiskCatchesUp` is unmarked. It waited for the old disk to join, which the fix forbids while the third replica is behind. It now gives that 10 s, and still requires it if the third is in sync.
 - `LostLineageTest.aSurvivingChildLearnsWhereItsReopenedParentEnded` wanted one fix that was not built. Its successor has the same rollback, lets retention pass, and wants the parent itself to give its new end and stamps. `RetiredLaneTest` shows that a bookmark is then refused.
 - The check's `restores` now wants health to be degraded once a newer folder's node has stopped, and then dismisses that folder, as an operator must.
+- `PledgeTest.assertThatNothingIsLost` read the topic, and only then listed the saved sends. So one that was saved during the read counted as lost, which a shift of 100 ms in an election brought out. It now lists them first, and reads again until no more have been saved.

@@ -11,7 +11,7 @@ A log that shares no node with the controller waits for it, if two of its own no
 In both seeds all six nodes lost power, and one of the controller's was destroyed. That [stopped the controller](restart-beside-an-outage.md), and so also the logs on nodes 4 to 6, which had lost nothing.
 A vouch for their nodes or for the controller's ends the wait, as does `trust-disk`. a5a6928b has no such wait.
 
-A log that shares a node with the controller waits so only if it can reach no node but its own three, and its directory lists two or more others as up. The seeds do not excuse that wait.
+A log that shares a node with the controller waits so only if it can reach no node but its own three, and its directory lists three or more others as up. The seeds do not excuse that wait.
 
 ## Cause
 

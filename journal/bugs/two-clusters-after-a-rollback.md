@@ -37,7 +37,7 @@ The directory's version could not serve: the second cluster's rises too, and a c
 
 Old disks of a whole controller, and of the logs that were wholly on its nodes, wait 500 ms, and then serve if no dial has come: the later cluster is down, frozen or cut off from them. They [cannot tell this from a power cut](../retired-controller.md#what-nothing-can-notice).
 The later cluster lacks what they acknowledge until it finds them, and for good if it never does. So empty a retired node's folder.
-The same goes for a log that shared a node with the controller, if its directory listed fewer than two other nodes as up, or if a fourth node with an old directory answers it. Each case needs two changed disks.
+The same goes for a log that shared a node with the controller, if its directory listed fewer than three other nodes as up, as in any cluster of five or fewer, or if a fourth node with an old directory answers it. Each case needs two changed disks.
 
 **It is loud,** from format 6. Once the controller has left all the nodes that it had, health [names each folder](../../docs/recovery.md#old-folders) that it has not seen since, until an operator dismisses it. So it does a second cluster's folder that could not be copied. Nothing can see a snapshot of a node that was drained as it ran.
 

@@ -20,6 +20,7 @@ import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +60,7 @@ class LaterHistoryTest {
   })
   void theyAreCopiedThoughNoDirectoryHasChanged(int format, Third fate, int sends) {
     start(3, format);
-    loseAndFindAgain(fate, sends);
+    loseAndFindAgain(fate, sends, _ -> {});
   }
 
   @Test
@@ -68,14 +69,23 @@ class LaterHistoryTest {
     int[] lost = {0};
     cluster.aim().atPeerFrame(it -> isAComparison(it.bytes()) && lost[0]++ < 3).always().drop();
 
-    loseAndFindAgain(Third.DOWN, 200);
+    loseAndFindAgain(
+        Third.DOWN,
+        200,
+        two -> { // They forget their old entries, which would show the fork at once.
+          two.forEach(it -> it.machine().kill());
+          two.forEach(SimNode::start);
+          world.runFor(2 * SECOND);
+          two.forEach(cluster.admin()::vouch);
+          send(1);
+        });
   }
 
   private static boolean isAComparison(byte[] frame) {
     return frame[0] == PeerMessage.ReadToCompare.class.getAnnotation(Tag.class).value();
   }
 
-  private void loseAndFindAgain(Third fate, int sends) {
+  private void loseAndFindAgain(Third fate, int sends, Consumer<List<SimNode>> meanwhile) {
     List<SimNode> two = List.copyOf(cluster.nodes().subList(0, 2));
     SimNode third = cluster.nodes().getLast();
     List<SimDisk.Backup> copies = two.stream().map(it -> it.machine().disk().backUp()).toList();
@@ -92,6 +102,7 @@ class LaterHistoryTest {
     world.runFor(2 * SECOND);
     two.forEach(cluster.admin()::vouch);
     send(sends);
+    meanwhile.accept(two);
     if (fate == Third.REPLACED) {
       cluster.addNode();
       world.runFor(45 * SECOND);

@@ -414,7 +414,15 @@ class PledgeTest {
   private void assertThatNothingIsLost() {
     world.network().heal();
     cluster.awaitWhole();
-    assertThat(cluster.readAll()).containsAll(sends.stream().filter(Sent::isSaved).toList());
+    List<Sent> before;
+    do { // A send that is still pending may be saved during a read, and the next must then find it.
+      before = saved();
+      assertThat(cluster.readAll()).containsAll(before);
+    } while (!before.equals(saved()));
+  }
+
+  private List<Sent> saved() {
+    return sends.stream().filter(Sent::isSaved).toList();
   }
 
   private List<Machine> nodeMachinesBut(List<SimNode> nodes) {

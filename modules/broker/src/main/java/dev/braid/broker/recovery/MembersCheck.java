@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 public final class MembersCheck {
   private static final long ASK_PEERS_NANOS = 200 * Clock.MILLISECOND;
-  private static final int FEWEST_OTHERS = 2;
+  private static final int FEWEST_OTHERS = 3;
 
   private final LogContext node;
   private final ReplicaContext context;
@@ -157,7 +157,8 @@ public final class MembersCheck {
 
   /**
    * Only the {@link RetirementCheck} guards a log that is wholly on the controller's nodes. The
-   * same goes for one that is partly on them, if one more lost node could leave it nobody to ask.
+   * same goes for one that is partly on them, if the controller's outage could leave it nobody to
+   * ask.
    */
   private boolean needsNone(List<ReplicaId> voters) {
     long shared = countOnTheController(node, voters);
