@@ -125,6 +125,9 @@ final class LoopReports {
         quotas(),
         workers.get(),
         node.marks().counts(),
-        Stream.concat(logs.laneLogs().flatMap(it -> it.digests.notices()), logs.leaders().flatMap(it -> it.repeats.notices())).toList());
+        Stream.concat(
+                logs.laneLogs().flatMap(it -> it.digests.notices()),
+                logs.leaders().flatMap(it -> it.repeats.notices()))
+            .toList());
   }
 }
