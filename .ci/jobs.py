@@ -13,13 +13,14 @@ from typing import Literal
 ROOT = Path(__file__).resolve().parent.parent
 SLOW = '@Tag("slow")'
 RELEASED = ".ci/released"
+ONE_AT_A_TIME = "--config=junit.jupiter.execution.parallel.config.dynamic.factor=0.1"  # of each core
 SHARED_JVM = "simulations-"
 
 # A build or a real process must not wait for a core. Simulations and checks give the same result however late they run.
 Kind = Literal["build", "real", "sim", "check"]
 
 # These compute throughout, so no other test shares their four cores.
-ALONE = {"LastReleaseIT", "PageTest", "BenchTest", "SpreadTest", "clients"}
+ALONE = {"LastReleaseIT", "PageTest", "clients"}
 
 # These run seeds on every core.
 WIDE = {"SeedsTest", "PastBugsTest"}
@@ -96,6 +97,10 @@ class Job:
     def command(self) -> list[str]:
         return [*(self.test.jvm() if self.test else []), *self.words]
 
+    def wants_eight_cores(self) -> bool:
+        """A node has two loops on four cores, and four on eight. The slow classes test the first, and the others the second."""
+        return not self.test or f"\n{SLOW}" not in self.test.source
+
     def may_share_a_jvm(self) -> bool:
         return self.kind == "sim" and self.test is not None and SLOW not in self.test.source and self.name not in WIDE
 
@@ -135,7 +140,7 @@ def test_classes() -> list[TestClass]:
 
 def job_of(test: TestClass, options: list[str]) -> Job:
     junit = ("org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner", "--disable-ansi-colors")
-    words = (*junit, "--details-theme=ascii", "--fail-if-no-tests", f"--select-class={test.qualified}", *options)
+    words = (*junit, "--details-theme=ascii", "--fail-if-no-tests", ONE_AT_A_TIME, f"--select-class={test.qualified}", *options)
     return Job(test.name, "sim" if test.module.name == "sim" else "real", words, test)
 
 

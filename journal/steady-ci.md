@@ -66,6 +66,8 @@ Now `mvn verify` is the only build of the tree, and the first job of `.ci/queue`
 | More classes on four cores | Their load does not allow it | Two, as before. Three only if their recorded loads leave two cores idle |
 
 - **Namespaces.** A private `/tmp` and `/dev/shm` answer the objection above. Process 1 is a shell, which reaps orphans. A card that leads nowhere keeps Netty from warning. A checkout in `/tmp` is mounted back in.
-- **`PageTest` failed once,** beside `ArchiveIT` and five simulators whose compilers had full priority: two lanes had not merged after two minutes. It was not traced, but [starved nodes split lanes](relief.md). It and the benchmark's two classes now have four cores each.
+- **`PageTest` failed twice on four cores:** eight lanes had not merged back to six after two minutes. We blamed starvation, wrongly, for the second time it had the cores to itself.
+  A node has two loops on four cores, and had four on Maven's twelve. Told that it had twelve, on the same four, the test passed, once. So each class that Maven ran now sees eight cores, as its nodes did in effect before.
+  **Why the lanes do not merge with two loops is not traced,** and may be a bug.
 - **Nothing was dropped.** By the old rules and the new, the same 616 classes run, with the same tagged parts, and none twice. `SeedsTest` is unchanged, and `FewSeedsTest` adds 100 seeds for `mvn verify`.
   Each run checks that Maven left a report for every class that is no job. Planted classes that skip, abort, fail or hang each failed the queue, and were named.
