@@ -1408,3 +1408,4 @@ No second reader has seen these.
 - `LostLineageTest.aSurvivingChildLearnsWhereItsReopenedParentEnded` wanted one fix that was not built. Its successor has the same rollback, lets retention pass, and wants the parent itself to give its new end and stamps. `RetiredLaneTest` shows that a bookmark is then refused.
 - The check's `restores` now wants health to be degraded once a newer folder's node has stopped, and then dismisses that folder, as an operator must.
 - `PledgeTest.assertThatNothingIsLost` read the topic, and only then listed the saved sends. So one that was saved during the read counted as lost, which a shift of 100 ms in an election brought out. It now lists them first, and reads again until no more have been saved.
+- The two marked tests of named-replay-stored-again are replaced by `NamesakesTest`, whose copies claim their names under real rules, and by a test that wants the exact answers for a dropped name. `quick-restore-stops-a-replay` also fails if a handled row is stored again, and tries one failing order too.

@@ -1,6 +1,6 @@
 # named-replay-stored-again
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a model, which tried a limit that the manual admits
 
@@ -16,15 +16,14 @@ A forced promotion, a restore or a silence was once enough. That is [fixed](copi
 
 A name's ID comes from its principal, so another principal's name is a new one. And a log's room for spare names has a bound.
 
-## Why it is open
+## Fix
 
-**A change of principal.** Take two histories. In one, a service is renamed from `a` to `b`, and replays row 51. In the other, `b` is a second service, whose producer is also called `outbox` and whose row 51 has the same contents.
-The cluster gets the same requests in both. In the second it must store the row, since principals share no names (J21). To confirm it unstored would lose it, and to refuse it would let `a` stop `b`, and tell `b` what `a` had sent.
-So it stores it in the first too. Only an operator could say that two principals are one, and can do so already, by keeping the name. That is not possible when credentials are first turned on: an alias for that case would be a new setting, and was not built.
+A log refuses a new name that replays another principal's rows, and an `alias` in the rules lets a producer keep its name. A log keeps a filter of the names that it has dropped, and reads its lanes for one that comes back. [Their page](../second-copies.md) has the options, and [the guide](../../docs/named-producers.md#a-change-of-principal) the cases that neither can catch.
 
-**A name that was dropped.** Heap may not grow with a cluster's age, so a log that meets ever more names must forget some. Once retention has dropped a forgotten name's messages, the cluster is as if the name were new, and a new name's row must be stored.
-While they are retained, a search could find them. But the log cannot tell which names to search for, so every new name's first write would wait until all its lanes had been read, which can take far more than 5 s (B14).
+## Cost
+
+A new name costs one ID to compute for each other principal that has names in its log. A relayed named append carries its name. A log that has dropped a name has 256 KiB more in its heap and checkpoints.
 
 ## Test
 
-`SpareNamesTest.aRenamedPrincipalStoresNothingTwice` and `aNameThatWasDroppedForRoomStoresNothingTwice`.
+`NamesakesTest`, `SpareNamesTest.aNameThatWasDroppedForRoomStoresNothingTwice`, `NamedProducerIT`, and [its script](../../testing/repro/copies/named-replay-stored-again).

@@ -1,6 +1,6 @@
 # quick-restore-stops-a-replay
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester (a model)
 
@@ -22,10 +22,14 @@ The search finds a lower number of another sub-key, so `ReadBacks.beforeTheLanes
 
 By reading, no failing order is needed: it is enough that the group had got further in one slice, or in one child of a starting lane, than in another. The same holds for a name whose marks were inferred after a forced promotion, if its source's lanes had been trimmed apart. A later switch changes neither.
 
-## Why it is open
+## Fix
 
-No fix was built for a restore. To presume such a row unless its own sub-key has a lower one would let the replay through. But it would also confirm a row that was skipped, or that [a false mark](copy-of-a-copy-covers-a-gap.md) covers, and that is a loss (`SkippedRowsTest.aRowUnderAnInferredMarkIsNotPresumed`). So that rule holds [only for marks that no site inferred](switch-stops-an-honest-replay.md). The restore would have to record its scope, and mark the rows that it leaves out.
+The restore reads the retained messages that it leaves out, and tells each lane their names' highest numbers (`ImportNumbers`). A replayed row that was handled is then [unproved](../unproved-rows.md), and with `replaying` the outbox goes on.
+
+## Cost
+
+That scope now reads as much of the archive as the default does, though it writes only what was unhandled. To save that, manifests would have to hold the names' watermarks.
 
 ## Test
 
-[Its script](../../testing/repro/copies/quick-restore-stops-a-replay), with `Replay.java`.
+`SpareNamesTest.rowsThatARestoreLeftOutAreNotStoredAgain`, `ArchiveModelTest.aQuickRestoreTellsOfAllThatItLeavesOut`, and [its script](../../testing/repro/copies/quick-restore-stops-a-replay).

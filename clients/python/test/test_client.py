@@ -520,6 +520,15 @@ class MistakesTest(unittest.TestCase):
                 (folder / "next").rename(folder / name)
             self.assertEqual(sent.result().status, Status.STORED)
 
+    def test_an_alias_keeps_a_name_through_a_change_of_principal(self):
+        def send(principal):
+            cluster = Cluster(os.environ["SECURE_GATEWAY"], f"secure/credentials/{principal}")
+            with NamedProducer(cluster, "payments", "python-renamed") as producer:
+                return producer.send(1, PAYMENT).result()
+
+        first = send("admin")
+        self.assertEqual(send("shop"), braid.Receipt(first.id, Status.DUPLICATE))
+
     def test_a_certificate_or_a_token_names_the_principal(self):
         shop = Path(shutil.copytree("secure/credentials/shop", "python-shop"))
         (shop / "token").write_text((shop / "token").read_text() + "\r\n", "utf-8-sig")

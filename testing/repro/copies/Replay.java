@@ -1,18 +1,21 @@
 import dev.braid.client.Braid;
 import dev.braid.client.NamedProducer;
 import dev.braid.client.ProducerOptions;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Message;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Sends rows one by one under one name, and counts the answers. Arguments: SEEDS FROM TO */
+/** Sends rows one by one under one name, and counts the answers. Arguments: SEEDS FROM TO [KEYS] */
 public class Replay {
   public static void main(String[] args) {
     Map<String, Integer> answers = new TreeMap<>();
     int row = Integer.parseInt(args[1]);
-    try (Braid braid = Braid.connect(args[0]);
+    var builder = Braid.builder().seeds(Address.parseAll(args[0]));
+    try (Braid braid = (args.length > 3 ? builder.credentials(Path.of(args[3])) : builder).build();
         NamedProducer producer =
             braid.namedProducer(
                 "payments", "outbox", ProducerOptions.DEFAULT.withReplaying(true))) {

@@ -10,6 +10,7 @@ import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.StandbyWrite;
@@ -170,6 +171,9 @@ public interface Admin extends AutoCloseable {
    * TopicInfo#RESTORING}, if the lane is open and ends at the offset. Returns where it then ends.
    */
   long importRecords(long lane, long offset, List<byte[]> records);
+
+  /** For restores: tells such a lane of named producers' records that are left out. */
+  void importNumbers(long lane, List<PassedNumber> passed);
 
   /** Gives such a topic, which must have this ID, the name without that ending. */
   void finishRestore(String topic, int id);

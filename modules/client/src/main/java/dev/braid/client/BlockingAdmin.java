@@ -15,6 +15,7 @@ import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.StandbyWrite;
@@ -276,6 +277,11 @@ final class BlockingAdmin implements Admin {
   @Override
   public Page searchLane(long lane, Range range, long from, long to) {
     return call(new Operation.SearchLane(lane, range, from, to), Result.Messages.class).page();
+  }
+
+  @Override
+  public void importNumbers(long lane, List<PassedNumber> passed) {
+    call(new Operation.ImportNumbers(lane, passed), Result.Written.class);
   }
 
   @Override

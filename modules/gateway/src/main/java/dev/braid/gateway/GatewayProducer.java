@@ -10,6 +10,7 @@ import dev.braid.client.core.producer.ProducerCore;
 import dev.braid.net.FailStop;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Numbering;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Request;
@@ -29,9 +30,11 @@ public final class GatewayProducer {
   private final FailStop guard;
   private final Contact contact;
   private final String topic;
-  private final long id;
+  private final String name;
+  private final boolean isSession;
   private final ProducerCore router;
   private final NamedProducerCore core;
+  private long id;
   private boolean answered;
 
   /**
@@ -41,6 +44,8 @@ public final class GatewayProducer {
     this.guard = new FailStop(host, () -> host.loop().execute(this::onBroken));
     this.contact = caller.bootstrap();
     this.topic = topic;
+    this.name = name;
+    this.isSession = memoryMillis < Numbering.MAX_MEMORY_MILLIS;
     this.id = Identities.ofNamedProducer(caller.principal(), topic, name);
     this.router =
         new ProducerCore(
@@ -56,7 +61,9 @@ public final class GatewayProducer {
     return router.topicId();
   }
 
-  /** What its sends must be made with. */
+  /**
+   * What its sends must be made with. Unless it is a session's, an alias changes it at the start.
+   */
   public long id() {
     return id;
   }
@@ -75,6 +82,10 @@ public final class GatewayProducer {
           if (result instanceof Result.Failed failed) {
             answer(Optional.of(failed.problem()), done);
           } else {
+            if (!isSession && result instanceof Result.Principal(String holder)) {
+              id = Identities.ofNamedProducer(holder, topic, name);
+              core.setOwner(Identities.ownerOf(holder));
+            }
             router.start(timeoutNanos, problem -> answer(problem, done));
           }
         });

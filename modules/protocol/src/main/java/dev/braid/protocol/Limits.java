@@ -16,6 +16,9 @@ public final class Limits {
   public static final int KEY_BYTES = 1024;
   public static final int HEADERS = 128;
 
+  /** Of a named producer's name. */
+  public static final int NAME_CHARACTERS = 255;
+
   /** Any string in a request. A key fits even if each of its bytes decodes to U+FFFD. */
   public static final int STRING_BYTES = 3 * KEY_BYTES;
 

@@ -193,6 +193,7 @@ class AccessIT {
             new Operation.LocateTimes(vault, 0, 1),
             new Operation.DateCopies(vault),
             new Operation.ImportRecords(vault, 0, List.of()),
+            new Operation.ImportNumbers(vault, List.of()),
             new Operation.FinishRestore("pay", 1),
             new Operation.SetRole("pay", 1, TopicRole.FENCED, 1),
             new Operation.CreateTopic("mine.fenced-00000001", 1, TopicSettings.DEFAULT),

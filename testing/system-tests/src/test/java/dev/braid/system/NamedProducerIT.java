@@ -2,6 +2,7 @@ package dev.braid.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.Braid;
@@ -49,6 +50,16 @@ class NamedProducerIT {
       Receipt other = sendOnce(checkout, 7, "refunded");
       assertThat(other.isDuplicate()).isFalse();
       assertThat(other.id()).isNotEqualTo(first.id());
+    }
+    authority.addRule("allow renamed produce " + TOPIC);
+    try (Braid renamed = cluster.connect(authority.token("renamed"))) {
+      Wait.until(() -> assertConnects(renamed));
+      assertThatThrownBy(() -> sendOnce(renamed, 7, "paid")).hasMessageContaining("alias");
+      authority.addRule("alias renamed admin " + TOPIC);
+      Wait.until(
+          () -> assertThatCode(() -> sendOnce(renamed, 7, "paid")).doesNotThrowAnyException());
+      assertThat(sendOnce(renamed, 7, "paid"))
+          .isEqualTo(new Receipt(first.id(), NamedProducer.Status.DUPLICATE));
     }
 
     assertConflictIsThrownByFlush();

@@ -58,7 +58,7 @@ public final class RestorePlan {
     }
     Archive.Expired expired = archive.expired();
     long oldest = expired.manifests();
-    long needed = firstNeeded();
+    long needed = firstNeeded(scope);
     if (oldest > 0
         && (needed == oldest || groups.stream().anyMatch(it -> lacksParked(it, expired)))) {
       throw new ArchiveException(
@@ -91,9 +91,9 @@ public final class RestorePlan {
     return messages;
   }
 
-  private long firstNeeded() {
+  private long firstNeeded(Scope wanted) {
     List<Boundary> boundaries =
-        scope == Scope.UNHANDLED ? ofGroups() : List.of(Boundary.ofRetention(manifest));
+        wanted == Scope.UNHANDLED ? ofGroups() : List.of(Boundary.ofRetention(manifest));
     return archive.firstManifest(
         manifest.number(), earlier -> !boundaries.stream().allMatch(it -> it.hasPassed(earlier)));
   }
@@ -155,13 +155,21 @@ public final class RestorePlan {
 
   /** The messages of a pass, in the order in which to write them. */
   public Stream<List<Page.Item>> pass(int pass) {
+    return pass == 0 && scope == Scope.UNHANDLED ? Stream.empty() : read(pass, first);
+  }
+
+  /** The messages that the cluster still had, and that no pass brings back. */
+  public Stream<List<Page.Item>> leftOut() {
+    return scope == Scope.UNHANDLED
+        ? read(0, Math.max(archive.expired().manifests(), firstNeeded(Scope.RETAINED)))
+        : Stream.empty();
+  }
+
+  private Stream<List<Page.Item>> read(int pass, long from) {
     List<Boundary> boundaries = new ArrayList<>(ofGroups());
     boundaries.addFirst(Boundary.ofRetention(manifest));
-    if (pass == 0 && scope == Scope.UNHANDLED) {
-      return Stream.empty();
-    }
     return Stream.<Supplier<Stream<ObjectSearch.Found>>>of(
-            parked::stream, () -> search(Range.ALL).in(first, manifest.number()))
+            parked::stream, () -> search(Range.ALL).in(from, manifest.number()))
         .flatMap(Supplier::get)
         .flatMap(it -> it.object().stream())
         .map(it -> it.withSpans(spansOf(pass, boundaries, it.spans())))

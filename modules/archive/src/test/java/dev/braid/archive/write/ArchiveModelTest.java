@@ -15,6 +15,7 @@ import dev.braid.history.Receiver;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.SubKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -99,6 +100,25 @@ class ArchiveModelTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aQuickRestoreTellsOfAllThatItLeavesOut(long seed) {
+    ModelTopic topic = new ModelTopic(seed);
+    topic.run(200);
+    topic.observe(30, 0);
+    var quick = new RestorePlan(topic.archive, topic.archive.newest(), Scope.UNHANDLED);
+    var whole = new RestorePlan(topic.archive, topic.archive.newest(), Scope.RETAINED);
+    List<MessageId> ids = new ArrayList<>(passesFrom(quick, 0).stream().map(Delivery::id).toList());
+    quick
+        .leftOut()
+        .flatMap(List::stream)
+        .forEach(it -> ids.add(Records.id(it.record(), 0, it.record().length)));
+
+    assertThat(ids)
+        .containsExactlyInAnyOrderElementsOf(
+            passesFrom(whole, 0).stream().map(Delivery::id).toList());
   }
 
   @Test

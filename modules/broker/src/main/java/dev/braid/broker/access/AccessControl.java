@@ -1,6 +1,7 @@
 package dev.braid.broker.access;
 
 import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.cluster.NameRules;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
@@ -57,6 +58,7 @@ public final class AccessControl {
   public void enforce(Rules rules, int seats) {
     this.rules = rules;
     this.seats = seats;
+    node.facts().setNameRules(rules == null ? NameRules.NONE : rules);
     if (rules != null) {
       quotas.enforce(rules);
     }

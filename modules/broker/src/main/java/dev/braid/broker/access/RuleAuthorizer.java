@@ -66,6 +66,13 @@ final class RuleAuthorizer implements Authorizer {
   /** Null unless it has claimed a name. */
   private Integer owner;
 
+  private Request.Claim claimed;
+
+  /** The name's ID and owner under its principal's alias, as which it may send too; or 0. */
+  private long aliasId;
+
+  private int aliasOwner;
+
   RuleAuthorizer(AccessControl access, Connection connection) {
     this.access = access;
     this.connection = connection;
@@ -143,6 +150,7 @@ final class RuleAuthorizer implements Authorizer {
     rules = access.rules();
     producingTo = null;
     mayJoin = false;
+    findAlias();
     return ALLOWED;
   }
 
@@ -209,7 +217,16 @@ final class RuleAuthorizer implements Authorizer {
 
   private Optional<Problem> claim(Request.Claim claim) {
     owner = Identities.ownerOf(principal);
+    claimed = claim;
+    findAlias();
     return prove(Identities.ofNamedProducer(principal, claim.topic(), claim.name()));
+  }
+
+  private void findAlias() {
+    String alias = claimed == null ? null : rules.aliasOf(principal, claimed.topic()).orElse(null);
+    aliasId =
+        alias == null ? 0 : Identities.ofNamedProducer(alias, claimed.topic(), claimed.name());
+    aliasOwner = alias == null ? 0 : Identities.ownerOf(alias);
   }
 
   private Optional<Problem> prove(long id) {
@@ -230,9 +247,11 @@ final class RuleAuthorizer implements Authorizer {
 
   /** The first stands for all, since the node that they are for refuses a frame that mixes them. */
   private Optional<Problem> judgeAppends(AppendsReader append) {
-    if (append.numbering() != null && (owner == null || owner != append.numbering().owner())) {
+    boolean isAliased = aliasId != 0 && append.numbering() != null && append.producer() == aliasId;
+    if (append.numbering() != null
+        && (owner == null || (isAliased ? aliasOwner : owner) != append.numbering().owner())) {
       return deny(principal + " has not claimed this message's name");
-    } else if (provenId == 0 || append.producer() != provenId) {
+    } else if (provenId == 0 || (append.producer() != provenId && !isAliased)) {
       return deny(principal + " has not proved that it is this message's producer");
     } else if (producingTo != null && producingTo == append.topic()) {
       return ALLOWED;
@@ -331,6 +350,7 @@ final class RuleAuthorizer implements Authorizer {
                       needQuota(
                           access.metadata().lineage().lane(it.lane()).map(LaneInfo::topic),
                           it.records().stream().mapToInt(each -> each.length).sum()));
+      case Operation.ImportNumbers it -> needOnLane(Action.ADMINISTER, it.lane());
       case Operation.SetRole it ->
           need(Action.ADMINISTER, it.topic())
               .or(() -> need(Action.ADMINISTER, it.role().nameOf(it.topic(), it.tag())));

@@ -35,6 +35,16 @@ public interface Client {
     return RowKeys.NONE;
   }
 
+  /** Empty where anyone may do anything. */
+  default String principal() {
+    return "";
+  }
+
+  /** Its named producer's; or empty, as it is behind a relay before format 6. */
+  default String claimedName() {
+    return "";
+  }
+
   default boolean isOpen() {
     return true;
   }

@@ -18,6 +18,7 @@ public final class NodeFacts {
   private ClusterMetadata.Image saved;
   private History.Point savedCatalog = History.Point.START;
   private TopicSizes topicSizes = new TopicSizes();
+  private NameRules nameRules = NameRules.NONE;
 
   public NodeFacts(NodeInfo self, ClusterMetadata metadata) {
     this.self = self;
@@ -87,6 +88,14 @@ public final class NodeFacts {
   /** Nothing may be added to them from now on. */
   public void setTopicSizes(TopicSizes sizes) {
     change(it -> it.topicSizes = sizes);
+  }
+
+  public NameRules nameRules() {
+    return nameRules;
+  }
+
+  public void setNameRules(NameRules rules) {
+    change(it -> it.nameRules = rules);
   }
 
   /** Of any node, this one included; or 0 if it has not said. */

@@ -17,6 +17,7 @@ final class Arrival extends Proposals.Pending {
   boolean metered;
   boolean excused;
   boolean deferred;
+  boolean isOfSpareName;
 
   /** Null unless it has joined the log's queue. */
   LaneQueue<Arrival> queue;

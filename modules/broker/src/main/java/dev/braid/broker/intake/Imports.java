@@ -2,15 +2,19 @@ package dev.braid.broker.intake;
 
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.WatermarkTable;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.PassedNumber;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Admits a restore's records, which keep their IDs, to a topic that is being restored. */
@@ -49,14 +53,52 @@ public final class Imports {
             });
   }
 
-  /** Null if there is none. */
-  private Result refusalOf(Lane lane, Operation.ImportRecords request) {
-    if (context
+  public void perform(Operation.ImportNumbers request, Consumer<Result> done) {
+    Lane lane = context.lanes().get(request.lane());
+    if (lane == null || importing) {
+      done.accept(unavailable("log " + context.log() + " cannot import into that lane yet"));
+    } else if (!isBeingRestored(lane)) {
+      done.accept(invalid("lane " + lane.id() + " is not of a topic that is being restored"));
+    } else if (!request.passed().stream().allMatch(it -> belongs(it, lane.info().range()))) {
+      done.accept(invalid("a number does not belong in lane " + lane.id()));
+    } else {
+      importing = true;
+      var learn = new Command.LearnNames(lane.info().topic(), Optional.empty(), request.passed());
+      context
+          .proposals()
+          .hurry(
+              learn,
+              _ -> {
+                importing = false;
+                // Its children may have fetched its names already.
+                done.accept(
+                    lane.isSealed()
+                        ? invalid("lane " + lane.id() + " was sealed during the restore")
+                        : new Result.Written());
+              });
+    }
+  }
+
+  private static boolean belongs(PassedNumber passed, Range range) {
+    return passed.producer() > 0
+        && passed.producer() != WatermarkTable.LAPSE_KEY
+        && passed.number() >= 0
+        && range.start() <= passed.range().start()
+        && passed.range().end() <= range.end();
+  }
+
+  private boolean isBeingRestored(Lane lane) {
+    return context
         .lanes()
         .catalog()
         .topic(lane.info().topic())
         .filter(TopicInfo::isBeingRestored)
-        .isEmpty()) {
+        .isPresent();
+  }
+
+  /** Null if there is none. */
+  private Result refusalOf(Lane lane, Operation.ImportRecords request) {
+    if (!isBeingRestored(lane)) {
       return invalid("lane " + lane.id() + " is not of a topic that is being restored");
     } else if (context.node().format().get() < Command.Import.FORMAT) {
       return invalid("a restore needs a later format: run 'braid cluster upgrade'");

@@ -22,6 +22,7 @@ public final class NameQuota {
 
   private final WatermarkTable table;
   private final LongSupplier roomBytes;
+  private boolean isTrimDue;
   private boolean isTrimming;
 
   NameQuota(WatermarkTable table, LongSupplier roomBytes) {
@@ -58,14 +59,25 @@ public final class NameQuota {
     return table.bytes() - table.spareBytes();
   }
 
-  /** Spare names shut nobody out: they have half of the room that the others leave. */
-  void trimSpare(LeaderContext context) {
+  /** Whether spare names are about to be dropped, so that their watermarks can judge nothing. */
+  boolean awaitsTrim() {
+    return isTrimDue || isTrimming;
+  }
+
+  /**
+   * Spare names shut nobody out: they have half of the room that the others leave.
+   *
+   * @param isInUse whether a queued append relies on one. If that went, it would be stored again
+   */
+  void trimSpare(LeaderContext context, boolean isInUse) {
+    isTrimDue = false;
     if (table.spareBytes() > 0
         && !isTrimming
         && context.node().format().get() >= SpareNames.FORMAT) {
       long room = roomBytes.getAsLong();
       long most = Math.max(room / LEAST_SPARE_DIVISOR, (room - ownedBytes()) / 2);
-      if (table.spareBytes() > most) {
+      isTrimDue = table.spareBytes() > most;
+      if (isTrimDue && !isInUse) {
         isTrimming = true;
         context.mark("named.spare_trimmed");
         // A trim sorts them all, so it makes room for many.

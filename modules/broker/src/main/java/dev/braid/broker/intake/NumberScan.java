@@ -2,10 +2,12 @@ package dev.braid.broker.intake;
 
 import dev.braid.broker.lane.Comparison;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.wire.Operation.ReadLane;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -38,6 +40,9 @@ final class NumberScan {
   private boolean isCutShort;
 
   private boolean hasEnded;
+
+  /** The highest that it has read, or null. */
+  private PassedNumber highest;
 
   NumberScan(long lane, Range range, long producer) {
     this.lane = lane;
@@ -78,6 +83,9 @@ final class NumberScan {
       if (Records.producer(record, 0) == producer) {
         long number = Records.counter(record, 0, record.length);
         lowestSeen = Math.min(lowestSeen, number);
+        if (highest == null || highest.number() < number) {
+          highest = PassedNumber.of(record, range);
+        }
         if (lowestWanted <= number && number <= keptUpTo) {
           fingerprints.put(number, Records.id(record, 0, record.length).fingerprint());
         }
@@ -101,6 +109,10 @@ final class NumberScan {
   void onRetired() {
     hasEnded = true;
     isCutShort = true;
+  }
+
+  Optional<PassedNumber> highest() {
+    return Optional.ofNullable(highest);
   }
 
   int size() {

@@ -16,16 +16,24 @@ final class QueuedNumbers {
   private final Long2LongHashMap highest = new Long2LongHashMap(Long.MIN_VALUE);
   private final Long2LongCounterMap records = new Long2LongCounterMap(0);
 
-  void add(Append append) {
+  private int ofSpareNames;
+
+  void add(Arrival append) {
+    ofSpareNames += append.isOfSpareName ? 1 : 0;
     raise(append.producer, append.numbering.floor() - 1);
     raise(laneKey(append), append.counter());
     records.incrementAndGet(recordKey(append));
   }
 
-  void remove(Append append) {
+  void remove(Arrival append) {
+    ofSpareNames -= append.isOfSpareName ? 1 : 0;
     release(append.producer);
     release(laneKey(append));
     records.decrementAndGet(recordKey(append));
+  }
+
+  boolean hasSpareNames() {
+    return ofSpareNames > 0;
   }
 
   /** Whether they may pass this append's number without storing its record. */

@@ -7,6 +7,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.port.Clock;
@@ -45,7 +46,10 @@ final class ReadBacks {
   /** A search that nobody has asked for so long is dropped. It outlasts a gRPC client's retries. */
   private static final long IDLE_NANOS = 20 * Clock.SECOND;
 
-  private record Key(long lane, long producer) {}
+  /**
+   * @param isSurvey whether it is for how far the producer had got, and not for its records
+   */
+  private record Key(long lane, long producer, boolean isSurvey) {}
 
   private final LeaderContext context;
   private final BiConsumer<ReadLane, Consumer<Result>> reader;
@@ -72,10 +76,20 @@ final class ReadBacks {
    * @param rises whether the search may end at a lower number, since its own is known to be taken
    */
   Optional<Comparison> compare(LaneInfo lane, Append append, boolean rises) {
-    Key key = new Key(lane.id(), append.producer);
+    return searchFor(new Key(lane.id(), append.producer, false), lane, append)
+        .flatMap(it -> it.compare(append, rises));
+  }
+
+  /** The highest number of this append's producer, in the lane and in each ancestor. Likewise. */
+  Optional<List<PassedNumber>> survey(LaneInfo lane, Append append) {
+    return searchFor(new Key(lane.id(), append.producer, true), lane, append)
+        .flatMap(Search::survey);
+  }
+
+  private Optional<Search> searchFor(Key key, LaneInfo lane, Append append) {
     for (Search search : byKey.getOrDefault(key, List.of())) {
-      if (search.serves(append)) {
-        return search.compare(append, rises);
+      if (key.isSurvey || search.serves(append)) {
+        return Optional.of(search);
       }
     }
     dropFinishedWhile(_ -> scanCount >= MOST_SCANS);
@@ -88,7 +102,7 @@ final class ReadBacks {
     }
     byKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(search);
     scanCount += search.scans.size();
-    return search.compare(append, rises);
+    return Optional.of(search);
   }
 
   void tick() {
@@ -160,9 +174,9 @@ final class ReadBacks {
 
     Search(Key key, LaneInfo lane, Append first) {
       this.key = key;
-      this.lowest = first.counter();
-      this.beganElsewhere = context.lanes().namedProducers().beganElsewhere(first);
-      this.isInferred = context.lanes().namedProducers().isInferred(first);
+      this.lowest = key.isSurvey ? Long.MAX_VALUE : first.counter();
+      this.beganElsewhere = !key.isSurvey && context.lanes().namedProducers().beganElsewhere(first);
+      this.isInferred = !key.isSurvey && context.lanes().namedProducers().isInferred(first);
       this.wasCovered = context.lanes().namedProducers().coverage(lane.topic(), key.producer);
       Lineage lineage = context.metadata().lineage();
       Map<Long, LaneInfo> lanes = new TreeMap<>();
@@ -188,7 +202,7 @@ final class ReadBacks {
     }
 
     Stream<NumberScan> scansOf(long place) {
-      return scans.stream().filter(it -> it.range.contains(place));
+      return scans.stream().filter(it -> key.isSurvey || it.range.contains(place));
     }
 
     /** What each lane says of a record, and what may have come before them all. */
@@ -231,10 +245,25 @@ final class ReadBacks {
       number = asked;
       this.rises = rises;
       position = append.position;
+      readInTurn();
+      return Optional.empty();
+    }
+
+    Optional<List<PassedNumber>> survey() {
+      askedAt = context.nanos();
+      searches.addLast(this);
+      if (scans.stream().anyMatch(it -> it.mustReadFor(number, false))) {
+        readInTurn();
+        return Optional.empty();
+      }
+      drop(this);
+      return Optional.of(scans.stream().flatMap(it -> it.highest().stream()).toList());
+    }
+
+    void readInTurn() {
       if (!isReading && turns.add(this)) {
         context.schedule(0, ReadBacks.this::readMore); // An entry may be half applied.
       }
-      return Optional.empty();
     }
 
     void read() {

@@ -89,6 +89,25 @@ public class Append {
     at = next.at;
   }
 
+  /** The same named append, as another producer would have sent it. */
+  public Append(Append other, long itsProducer) {
+    topic = other.topic;
+    producer = itsProducer;
+    lane = other.lane;
+    sequence = other.sequence;
+    floor = other.floor;
+    digest = other.digest;
+    stampMillis = other.stampMillis;
+    round = other.round;
+    resent = other.resent;
+    delayMillis = other.delayMillis;
+    numbering = other.numbering;
+    length = other.length;
+    bytes = Records.withProducer(itsProducer, other.bytes, other.at, other.length);
+    position = other.position;
+    digestTerm = 0;
+  }
+
   final void join(byte[] run, int count, int recordBytes, int lastDigest) {
     joined = run;
     joinedCount = count;

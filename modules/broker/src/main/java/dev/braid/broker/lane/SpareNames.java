@@ -1,6 +1,7 @@
 package dev.braid.broker.lane;
 
 import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import java.util.ArrayDeque;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * The watermarks that a log keeps for no principal, and only while it has room: those of names that
@@ -39,16 +41,28 @@ public final class SpareNames {
         }
       }
     }
-    WatermarkTable table = lanes.namedProducers().table();
     for (Map.Entry<Long, ByteSlice> each : highest.entrySet()) {
-      Watermarks known = table.get(topic, each.getKey());
-      if (known == null || known.owner() != StandbyLanes.OWNER) {
-        ByteSlice last = each.getValue();
-        int digest = Records.digest(0, frame, last.from(), last.length());
-        var mark = new Watermarks.Mark(range.start(), range.end(), numberOf(last, frame), digest);
-        table.merge(
-            topic, each.getKey(), Watermarks.inferredFrom(mark, lanes.clock().uptimeMillis()));
-      }
+      ByteSlice last = each.getValue();
+      int digest = Records.digest(0, frame, last.from(), last.length());
+      infer(lanes, topic, new PassedNumber(each.getKey(), range, numberOf(last, frame), digest));
+    }
+  }
+
+  private static void infer(Lanes lanes, int topic, PassedNumber passed) {
+    WatermarkTable table = lanes.namedProducers().table();
+    Watermarks known = table.get(topic, passed.producer());
+    if (known == null || known.owner() != StandbyLanes.OWNER) {
+      Range range = passed.range();
+      var mark = new Watermarks.Mark(range.start(), range.end(), passed.number(), passed.digest());
+      table.merge(
+          topic, passed.producer(), Watermarks.inferredFrom(mark, lanes.clock().uptimeMillis()));
+    }
+  }
+
+  static void learn(Lanes lanes, Command.LearnNames news) {
+    if (!lanes.isDeleted(news.topic())) {
+      news.notes().ifPresent(lanes.namedProducers().notes()::merge);
+      news.passed().forEach(it -> infer(lanes, news.topic(), it));
     }
   }
 
@@ -71,7 +85,7 @@ public final class SpareNames {
   }
 
   /** The topic that has most loses its oldest, so that none can push out a modest topic's. */
-  static void trim(WatermarkTable table, long bytes) {
+  static void trim(WatermarkTable table, long bytes, BiConsumer<Integer, Long> onDropped) {
     var topics =
         new PriorityQueue<>(
             Comparator.<OfTopic>comparingLong(it -> -it.bytes).thenComparingInt(it -> it.topic));
@@ -82,6 +96,7 @@ public final class SpareNames {
       most.bytes -= table.get(most.topic, producer).heapBytes();
       table.remove(most.topic, producer);
       table.noteLapse(most.topic);
+      onDropped.accept(most.topic, producer);
       topics.add(most);
     }
   }

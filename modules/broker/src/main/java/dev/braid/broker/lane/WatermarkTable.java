@@ -2,11 +2,13 @@ package dev.braid.broker.lane;
 
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.model.Range;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -21,11 +23,17 @@ public final class WatermarkTable {
    * Some of a topic's watermarks, encoded.
    *
    * @param next the producer at which the next page begins; or 0 if this is the last
+   * @param notes only in the last page of a {@link Transfer}
    */
-  public record Page(int topic, byte[] rows, long next) {}
+  public record Page(
+      int topic, byte[] rows, long next, @Since(NameNotes.FORMAT) Optional<NameNotes.Image> notes) {
+    public Page(int topic, byte[] rows, long next) {
+      this(topic, rows, next, Optional.empty());
+    }
+  }
 
   /** The last, so that a transfer which misses a name that is dropped meanwhile gets its lapse. */
-  private static final long LAPSE_KEY = Long.MAX_VALUE;
+  public static final long LAPSE_KEY = Long.MAX_VALUE;
 
   /** Producers are sorted, so that they can be paged through while they change. */
   private final Map<Integer, NavigableMap<Long, Watermarks>> topics = new TreeMap<>();

@@ -41,6 +41,7 @@ public final class RelayReceiver {
 
   private static final int FULL_REPLY_BYTES = 16 << 10;
 
+  private final String principal;
   private final Loop loop;
   private final Way way;
   private final IntSupplier ownClients;
@@ -53,7 +54,13 @@ public final class RelayReceiver {
   private long reportAt;
   private boolean reportDue;
 
-  RelayReceiver(Loop loop, Way way, IntSupplier ownClients, BiConsumer<Client, Request> handler) {
+  RelayReceiver(
+      String principal,
+      Loop loop,
+      Way way,
+      IntSupplier ownClients,
+      BiConsumer<Client, Request> handler) {
+    this.principal = principal;
     this.loop = loop;
     this.way = way;
     this.ownClients = ownClients;
@@ -61,7 +68,7 @@ public final class RelayReceiver {
   }
 
   static int weigh(Relayed.FromClient request) {
-    return REQUEST_WEIGHT + request.frame().length();
+    return REQUEST_WEIGHT + request.frame().length() + 3 * request.name().length();
   }
 
   public void onRelayed(Relayed relayed) {
@@ -81,7 +88,7 @@ public final class RelayReceiver {
   }
 
   private void handle(Relayed.FromClient request) {
-    Client client = new RelayedClient(request.client(), request.format(), request.rowKey());
+    Client client = new RelayedClient(request);
     try {
       handler.accept(client, Request.CODEC.decode(request.frame(), request.format()));
     } catch (MalformedException e) {
@@ -129,11 +136,23 @@ public final class RelayReceiver {
     private final long id;
     private final int format;
     private final long rowKey;
+    private final String name;
 
-    RelayedClient(long id, int format, long rowKey) {
-      this.rowKey = rowKey;
-      this.format = FrameCodec.requireSpoken(format);
-      this.id = id;
+    RelayedClient(Relayed.FromClient request) {
+      this.rowKey = request.rowKey();
+      this.format = FrameCodec.requireSpoken(request.format());
+      this.id = request.client();
+      this.name = request.name();
+    }
+
+    @Override
+    public String principal() {
+      return principal;
+    }
+
+    @Override
+    public String claimedName() {
+      return name;
     }
 
     @Override

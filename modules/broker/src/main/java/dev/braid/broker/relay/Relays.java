@@ -3,6 +3,7 @@ package dev.braid.broker.relay;
 import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.NameNotes;
 import dev.braid.broker.lane.RowKeys;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.MalformedException;
@@ -70,22 +71,18 @@ public final class Relays {
 
   /** The answers will go to {@code replies}, until the client is forgotten. */
   public void pass(
-      long client,
-      String principal,
-      long rowKey,
-      int format,
-      Consumer<byte[]> replies,
-      Request.Relay relay) {
-    if (relay.request().length() > Limits.REQUEST_BYTES - WRAPPING_BYTES) {
+      long client, Client from, int format, Consumer<byte[]> replies, Request.Relay relay) {
+    String name = node.format().get() >= NameNotes.FORMAT ? from.claimedName() : "";
+    if (relay.request().length() + 3 * name.length() > Limits.REQUEST_BYTES - WRAPPING_BYTES) {
       throw new MalformedException("a request is too large to relay");
     }
-    RelaySender sender = senderTo(principal, relay.node());
+    RelaySender sender = senderTo(from.principal(), relay.node());
     if (sender == null) {
       return;
     } else if (!sender.isBackedUp()) {
       onRequestOf(client, format, replies);
-      long told = node.format().get() >= RowKeys.FORMAT ? rowKey : RowKeys.UNKNOWN;
-      sender.send(new PeerMessage.Relayed.FromClient(client, format, relay.request(), told));
+      long told = node.format().get() >= RowKeys.FORMAT ? from.rowKey() : RowKeys.UNKNOWN;
+      sender.send(new PeerMessage.Relayed.FromClient(client, format, relay.request(), told, name));
     } else if (Request.CODEC.decode(relay.request()) instanceof Request.Appends appends) {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");
@@ -118,7 +115,8 @@ public final class Relays {
   }
 
   private RelayReceiver newReceiver(String principal, int from, RelayReceiver.Way way) {
-    return new RelayReceiver(node.loop(), way, clients::size, handlers.of(principal, from));
+    return new RelayReceiver(
+        principal, node.loop(), way, clients::size, handlers.of(principal, from));
   }
 
   /** Requests for this node, which are answered the same way; or answers to some of its own. */

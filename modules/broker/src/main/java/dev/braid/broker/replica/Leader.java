@@ -267,6 +267,8 @@ final class Leader {
       proofs.await(() -> reads.perform(read, done), done);
     } else if (operation instanceof Operation.ImportRecords records) {
       restores.perform(records, done);
+    } else if (operation instanceof Operation.ImportNumbers numbers) {
+      restores.perform(numbers, done);
     } else if (operation instanceof Operation.WriteStandby writes) {
       standbys.write(writes, done);
     } else if (operation instanceof Operation.OnLog question) {

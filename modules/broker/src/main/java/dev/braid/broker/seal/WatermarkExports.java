@@ -86,6 +86,10 @@ public final class WatermarkExports {
             .export(wanted.topic(), wanted.range(), fetch.from(), PRODUCERS_PER_PAGE, now);
     List<Integer> missing =
         before(wanted).stream().flatMap(it -> it.owners().stream()).distinct().toList();
+    if (page.next() == 0) { // Last, so that they tell of any name that was dropped meanwhile.
+      var notes = producers.notes().export(topic -> topic == wanted.topic());
+      page = new WatermarkTable.Page(page.topic(), page.rows(), 0, notes);
+    }
     context.mark("named.page_exported");
     context
         .node()

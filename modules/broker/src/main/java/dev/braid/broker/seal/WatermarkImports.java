@@ -121,6 +121,11 @@ public final class WatermarkImports {
           .proposals()
           .hurry(new Command.AddWatermarks(answer.parent(), news), _ -> onCommitted());
     }
+    if (answer.page().notes().filter(producers.notes()::lacks).isPresent()) {
+      uncommitted++;
+      var learn = new Command.LearnNames(fetch.transfer.topic(), answer.page().notes(), List.of());
+      context.proposals().hurry(learn, _ -> onCommitted());
+    }
     if (fetch.hasLastPage) {
       end(fetch);
     }

@@ -41,10 +41,10 @@ class SilentNamesTest {
   @Test
   void aTrimDropsOnlySilentNames() {
     send(0, MAX_MEMORY_MILLIS, 5);
-    SpareNames.trim(names.table(), 0);
+    SpareNames.trim(names.table(), 0, (_, _) -> {});
     assertThat(names.table().bytes()).isPositive();
     pass(MAX_MEMORY_MILLIS);
-    SpareNames.trim(names.table(), 0);
+    SpareNames.trim(names.table(), 0, (_, _) -> {});
     assertThat(names.table().bytes()).isZero();
   }
 
@@ -54,7 +54,7 @@ class SilentNamesTest {
     pass(MAX_MEMORY_MILLIS);
     assertThat(names.table().hasLapse(LANE.topic())).isFalse();
     for (int i = 0; i < 2; i++) {
-      SpareNames.trim(names.table(), 0);
+      SpareNames.trim(names.table(), 0, (_, _) -> {});
       pass(50 * MAX_MEMORY_MILLIS);
     }
 

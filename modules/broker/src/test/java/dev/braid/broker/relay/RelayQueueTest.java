@@ -60,7 +60,7 @@ class RelayQueueTest {
   @Test
   void aMalformedRequestIsPassedOn() {
     flood();
-    FromClient garbage = new FromClient(1, Format.CURRENT, ByteSlice.of(new byte[] {56, 9}), 0);
+    FromClient garbage = new FromClient(1, Format.CURRENT, ByteSlice.of(new byte[] {56, 9}), 0, "");
     queue.add(garbage, 0);
 
     assertThat(drain()).contains(garbage);
@@ -95,7 +95,7 @@ class RelayQueueTest {
   private FromClient add(long client, String key) {
     byte[] record = Records.encode(1, sent, 0, Message.of(key, "order-" + sent++, new byte[0]));
     byte[] frame = Request.CODEC.encode(Request.Appends.of(1, 1, 0, 0, 0, 0, 0, false, record));
-    FromClient request = new FromClient(client, Format.CURRENT, ByteSlice.of(frame), 0);
+    FromClient request = new FromClient(client, Format.CURRENT, ByteSlice.of(frame), 0, "");
     queue.add(request, 0);
     return request;
   }

@@ -14,6 +14,7 @@ import dev.braid.protocol.model.Message;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.wire.NumberOutcome;
 import dev.braid.protocol.wire.Numbering;
+import dev.braid.protocol.wire.Request;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.world.Machine;
 import java.util.ArrayList;
@@ -44,14 +45,33 @@ final class NamedCopy {
   }
 
   NamedCopy(SimCluster cluster, String principal, String topic, String name, long memoryMillis) {
+    this(cluster, principal, principal, topic, name, memoryMillis, 32);
+  }
+
+  /**
+   * @param holder whose names the principal has
+   * @param connections to so many nodes, which relay to the rest
+   */
+  NamedCopy(
+      SimCluster cluster,
+      String principal,
+      String holder,
+      String topic,
+      String name,
+      long memoryMillis,
+      int connections) {
     this.cluster = cluster;
     this.machine = cluster.client("c" + cluster.clients().size());
+    if (!principal.isEmpty()) {
+      machine.certify(principal);
+    }
     this.host = machine.boot();
     var seeds =
-        new Contact(cluster.nodes().stream().map(it -> it.machine().address()).toList(), "");
-    var router = new ProducerCore(host, seeds, topic, new ProducerBudget(32));
-    this.id = Identities.ofNamedProducer(principal, topic, name);
-    this.core = new NamedProducerCore(router, Identities.ownerOf(principal), memoryMillis);
+        new Contact(cluster.nodes().stream().map(it -> it.machine().address()).toList(), "")
+            .withProof(new Request.Claim(topic, name));
+    var router = new ProducerCore(host, seeds, topic, new ProducerBudget(connections));
+    this.id = Identities.ofNamedProducer(holder, topic, name);
+    this.core = new NamedProducerCore(router, Identities.ownerOf(holder), memoryMillis);
     List<Object> started = new ArrayList<>();
     host.loop().execute(() -> router.start(10 * SECOND, started::add));
     cluster.await("it has its map", () -> !started.isEmpty());

@@ -10,10 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.HeapBudget;
 import dev.braid.client.SendException;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.StandbyWrite;
@@ -25,6 +25,7 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimAdmin;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -168,7 +169,9 @@ class SpareNamesTest {
     restart();
     cluster.world().runFor(20 * SECOND);
     restore(TOPIC, List.of(List.of(row(0))));
-    restore("crowd", range(0, 20).stream().map(it -> crowd(100 * it, 100 * it + 100)).toList());
+    restore(
+        "crowd",
+        range(0, 20).stream().map(it -> crowd("crowd", 100 * it, 100 * it + 100)).toList());
 
     assertThat(copy("outbox").sendRows(0, 2)).containsExactly(DUPLICATE, STORED);
     assertThat(copy("new").sendRows(0, 1)).containsExactly(STORED);
@@ -177,31 +180,55 @@ class SpareNamesTest {
     assertThat(cluster.marks()).containsKey("named.spare_trimmed");
   }
 
-  @Test
-  @KnownBug(value = "named-replay-stored-again", failure = "STORED")
-  void aNameThatWasDroppedForRoomStoresNothingTwice() {
+  /**
+   * Name 0 is the first to be dropped. It had rows in both of the lanes that the topic ends with.
+   */
+  @ParameterizedTest(name = "after seals and a restart: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNameThatWasDroppedForRoomStoresNothingTwice(boolean disturbed) {
     cluster.nodes().forEach(it -> it.setHeap(new HeapBudget(9_000_000)));
     restart();
     cluster.world().runFor(20 * SECOND);
-    restore("crowd", range(0, 20).stream().map(it -> crowd(100 * it, 100 * it + 100)).toList());
+    List<List<byte[]>> imports = new ArrayList<>();
+    imports.add(range(0, 20).stream().map(it -> rowOf("outbox", it, "o" + it)).toList());
+    range(0, 20).forEach(it -> imports.add(crowd(TOPIC, 100 * it, 100 * it + 100)));
+    restore(TOPIC, imports);
+    if (disturbed) {
+      admin.split(admin.move(admin.openLanes(TOPIC).getFirst().id(), 2).id(), 3);
+      cluster.world().runFor(200 * SECOND);
+      restart();
+    }
 
-    assertThat(new NamedCopy(cluster, "", "crowd", "0").sendRows(0, 1)).doesNotContain(STORED);
+    assertThat(copy("outbox").sendRows(10, 25))
+        .isEqualTo(range(10, 25).stream().map(it -> it < 20 ? DUPLICATE : STORED).toList());
+    assertThat(copy("0").sendRows(0, 2)).containsExactly(DUPLICATE, STORED);
+    assertThat(copy("new").sendRows(0, 2)).containsOnly(STORED);
+    assertThat(cluster.marks()).containsKey("named.returned");
   }
 
+  /** A restore brings back row 7 alone, and tells of the others up to 9. */
   @Test
-  @KnownBug(value = "named-replay-stored-again", failure = "STORED")
-  void aRenamedPrincipalStoresNothingTwice() {
-    create(TOPIC, BY_HAND);
-    copy("outbox").sendRows(0, 10);
+  void rowsThatARestoreLeftOutAreNotStoredAgain() {
+    LaneInfo lane = create(TOPIC + TopicInfo.RESTORING, BY_HAND);
+    var passed = List.of(PassedNumber.of(row(9), Range.ALL));
+    admin.call(new Operation.ImportNumbers(lane.id(), passed), Result.Written.class);
+    admin.call(new Operation.ImportRecords(lane.id(), 0, List.of(row(7))), Result.Messages.class);
+    admin.call(new Operation.FinishRestore(TOPIC, lane.topic()));
+    cluster.world().runFor(2 * SECOND);
+    NamedCopy replaying = copy("outbox");
+    replaying.isReplaying = true;
 
-    assertThat(new NamedCopy(cluster, "shop", TOPIC, "outbox").sendRows(0, 10))
-        .doesNotContain(STORED);
+    assertThat(replaying.sendRows(6, 11))
+        .containsExactly(UNPROVED, DUPLICATE, UNPROVED, DUPLICATE, STORED);
+    assertThat(stored()).containsExactly(7L, 10L);
+    assertThat(admin.call(new Operation.ImportNumbers(lane.id(), passed)))
+        .isInstanceOf(Result.Failed.class);
   }
 
   /** The first rows of so many names. */
-  private static List<byte[]> crowd(long from, long to) {
+  private static List<byte[]> crowd(String topic, long from, long to) {
     return range(from, to).stream()
-        .map(it -> Identities.ofNamedProducer("", "crowd", "" + it))
+        .map(it -> Identities.ofNamedProducer("", topic, "" + it))
         .map(id -> Records.encodeNumbered(id, 0, NamedCopy.message("o0", "0")))
         .toList();
   }

@@ -35,7 +35,6 @@ import java.util.function.Consumer;
  */
 public final class NamedProducerCore {
   private final ProducerCore core;
-  private final int owner;
   private final long memoryMillis;
 
   /** In order of their numbers. */
@@ -44,6 +43,7 @@ public final class NamedProducerCore {
   /** Those that are set aside, by their starts. */
   private final NavigableMap<Long, Range> rangesAside = new TreeMap<>();
 
+  private int owner;
   private long lowestAside = Long.MAX_VALUE;
   private Consumer<String> onStopped = reason -> {};
   private long lastNumber = Numbering.NONE;
@@ -60,6 +60,11 @@ public final class NamedProducerCore {
     this.owner = owner;
     this.memoryMillis = memoryMillis;
     core.numberBy(this);
+  }
+
+  /** Before the first send, if the name turns out to be another principal's. */
+  public void setOwner(int value) {
+    owner = value;
   }
 
   /**
