@@ -4,6 +4,8 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'up{job="braid", instance="b"}', values: 1x60 0x30}
+      - {series: 'up{job="braid", instance="a"}', values: 1x90}
+      - {series: 'braid_cluster_nodes{job="braid", state="down"}', values: 0x60 1x30}
       - {series: 'braid_ready{job="braid"}', values: 1x60 0x30}
       - {series: 'braid_certificate_renewal_due{job="braid"}', values: 0x60 1x30}
       - {series: 'braid_certificate_remaining_seconds{job="braid"}', values: 4800-60x90}
@@ -45,6 +47,7 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples:
           - {value: 1, labels: '{alertname="BraidNodeDown"}'}
+          - {value: 1, labels: '{alertname="BraidNodeListedAsDown"}'}
           - {value: 1, labels: '{alertname="BraidNodeNotReady"}'}
           - {value: 1, labels: '{alertname="BraidCertificateExpiring"}'}
           - {value: 1, labels: '{alertname="BraidCertificateExpired"}'}
@@ -77,6 +80,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'braid_cluster_logs{job="braid"}', values: 2x70}
+      - {series: 'up{job="braid", instance="a"}', values: 1x70}
       - {series: 'braid_log_leader{job="braid", log="0"}', values: 0x70}
       - {series: 'braid_disk_damage_total{job="braid"}', values: 1x70}
     promql_expr_test:
@@ -86,3 +90,15 @@ tests:
           - {value: 1, labels: '{alertname="BraidLogWithoutLeader"}'}
           - {value: 1, labels: '{alertname="BraidDiskDamaged"}'}
       - {eval_time: 65m, expr: 'ALERTS{alertname="BraidDiskDamaged"}', exp_samples: []}
+
+  - name: every node stops, and later leaves service discovery
+    interval: 1m
+    input_series:
+      - {series: 'up{job="braid", instance="a"}', values: 1x10 0x10 stale}
+      - {series: 'up{job="braid", instance="b"}', values: 1x5 0x15 stale}
+    promql_expr_test:
+      - {eval_time: 10m, expr: 'ALERTS{severity="critical"}', exp_samples: []}
+      - eval_time: 15m
+        expr: &critical count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        exp_samples: &down [{value: 1, labels: '{alertname="BraidClusterDown"}'}]
+      - {eval_time: 40m, expr: *critical, exp_samples: *down}

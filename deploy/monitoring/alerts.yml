@@ -8,6 +8,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
 
+      - alert: BraidClusterDown
+        expr: absent(up{job="braid"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No node answers, so no other alert can say what is wrong."}
+
+      - alert: BraidNodeListedAsDown
+        expr: max by (job) (braid_cluster_nodes{state="down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The controller lists a node as down, and has not replaced it or its zone."}
+
       - alert: BraidNodeNotReady
         expr: braid_ready == 0
         for: 10m
