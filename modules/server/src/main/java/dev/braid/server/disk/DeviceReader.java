@@ -1,5 +1,6 @@
 package dev.braid.server.disk;
 
+import static java.nio.file.Files.getFileStore;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -18,17 +19,25 @@ import java.util.List;
  * been deleted, and the page cache would hide a block that has gone bad.
  */
 final class DeviceReader implements Files, AutoCloseable {
-  private static final int BLOCK_BYTES = 4 << 10;
+  private static final int LARGEST_BLOCK_BYTES = 64 << 10;
   private static final int BYTES_PER_CALL = 256 << 10;
+
+  /** The page cache drops only whole folios, which may be so large. */
+  private static final int FOLIO_BYTES = 2 << 20;
 
   private static final ThreadLocal<ByteBuffer> BUFFERS =
       ThreadLocal.withInitial(
-          () -> ByteBuffer.allocateDirect(BYTES_PER_CALL + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+          () ->
+              ByteBuffer.allocateDirect(BYTES_PER_CALL + LARGEST_BLOCK_BYTES)
+                  .alignedSlice(LARGEST_BLOCK_BYTES));
 
   private final Path folder;
   private final Files cached;
   private String name;
   private FileChannel channel;
+
+  /** What the open file's direct reads are aligned to; or 1, if it has none. */
+  private int blockBytes;
 
   DeviceReader(Path folder, Files cached) {
     this.folder = folder;
@@ -61,10 +70,14 @@ final class DeviceReader implements Files, AutoCloseable {
     ByteBuffer blocks = BUFFERS.get();
     try {
       FileChannel source = open(file);
+      if (blockBytes == 1) {
+        long end = Math.ceilDiv(at + length, FOLIO_BYTES) * FOLIO_BYTES;
+        Kernel.evict(folder.resolve(file), at - at % FOLIO_BYTES, end);
+      }
       for (int done = 0; done < length; ) {
-        int skipped = (int) ((at + done) % BLOCK_BYTES);
+        int skipped = (int) ((at + done) % blockBytes);
         int wanted = Math.min(length - done, BYTES_PER_CALL - skipped);
-        blocks.clear().limit(Math.ceilDiv(skipped + wanted, BLOCK_BYTES) * BLOCK_BYTES);
+        blocks.clear().limit(Math.ceilDiv(skipped + wanted, blockBytes) * blockBytes);
         int count = Math.min(wanted, source.read(blocks, at + done - skipped) - skipped);
         if (count <= 0) {
           return false;
@@ -88,20 +101,21 @@ final class DeviceReader implements Files, AutoCloseable {
     return channel;
   }
 
-  /** For writing too, as a restart would open it. Some file systems take no such direct reads. */
-  private static FileChannel openUncached(Path file) throws IOException {
-    FileChannel direct = null;
+  /** For writing too, as a restart would open it. */
+  private FileChannel openUncached(Path file) throws IOException {
     try {
-      direct = FileChannel.open(file, READ, WRITE, ExtendedOpenOption.DIRECT);
-      direct.read(BUFFERS.get().clear().limit(BLOCK_BYTES), 0);
-      return direct;
-    } catch (IOException | UnsupportedOperationException refused) {
-      if (direct != null) {
-        direct.close();
+      long block = Kernel.readsDirectly(file) ? getFileStore(file).getBlockSize() : 1;
+      if (block > 1 && LARGEST_BLOCK_BYTES % block == 0) {
+        blockBytes = (int) block;
+        return FileChannel.open(file, READ, WRITE, ExtendedOpenOption.DIRECT);
       }
-      Kernel.evict(file, 0, Long.MAX_VALUE);
-      return FileChannel.open(file, READ, WRITE);
+    } catch (IOException | UnsupportedOperationException refused) {
+      // The JDK must find the mount, which says nothing of the file.
     }
+    blockBytes = 1;
+    FileChannel buffered = FileChannel.open(file, READ, WRITE);
+    Kernel.stopReadingAhead(buffered);
+    return buffered;
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -29,6 +30,11 @@ public final class Kernel {
   private static final int NO_SPACE = 28;
   private static final int OVER_QUOTA = 122;
 
+  private static final int WORKING_FOLDER = -100;
+  private static final int STATX_DIOALIGN = 0x2000;
+  private static final int STATX_BYTES = 256;
+  private static final int STATX_DIO_OFFSET_ALIGN_AT = 156;
+
   private static final MethodHandle OPEN = bind("open", ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = bind("close", JAVA_INT);
   private static final MethodHandle FADVISE =
@@ -37,6 +43,8 @@ public final class Kernel {
   private static final MethodHandle ALLOCATE =
       bind("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle TRUNCATE = bind("ftruncate", JAVA_INT, JAVA_LONG);
+  private static final MethodHandle STATX =
+      bind("statx", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS);
 
   public enum Allocation {
     DONE,
@@ -54,6 +62,20 @@ public final class Kernel {
         call(FADVISE, descriptor, from, to - from, FADVISE_DONT_NEED);
         call(CLOSE, descriptor);
       }
+    }
+  }
+
+  /**
+   * Whether Linux says that direct reads of a file reach its device, which it can from 6.1 on. That
+   * such a read succeeds proves nothing: ext4 may serve it from the page cache.
+   */
+  public static boolean readsDirectly(Path file) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = arena.allocateFrom(file.toString());
+      MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
+      return call(STATX, WORKING_FOLDER, name, 0, STATX_DIOALIGN, status) == 0
+          && (status.get(JAVA_INT, 0) & STATX_DIOALIGN) != 0
+          && status.get(JAVA_INT, STATX_DIO_OFFSET_ALIGN_AT) != 0;
     }
   }
 
