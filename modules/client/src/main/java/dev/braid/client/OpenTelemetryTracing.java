@@ -69,7 +69,7 @@ public final class OpenTelemetryTracing extends Telemetry {
     return () -> new Traced(span("send", topic, SpanKind.PRODUCER).startSpan());
   }
 
-  /** A span has one parent, so that of a batch has links instead. */
+  /** It links to every message. A span has one parent, so that of a batch has none. */
   @Override
   Function<List<Delivery>, Observation> ofCalls(String topic, String group) {
     return batch -> {
@@ -80,8 +80,8 @@ public final class OpenTelemetryTracing extends Telemetry {
         span.setAttribute("messaging.message.id", batch.get(0).id().toString());
       } else {
         span.setNoParent().setAttribute("messaging.batch.message_count", batch.size());
-        batch.forEach(it -> span.addLink(Span.fromContext(contextOf(it)).getSpanContext()));
       }
+      batch.forEach(it -> span.addLink(Span.fromContext(contextOf(it)).getSpanContext()));
       return new Traced(span.startSpan());
     };
   }
@@ -96,6 +96,7 @@ public final class OpenTelemetryTracing extends Telemetry {
         .setSpanKind(kind)
         .setAttribute("messaging.system", "braid")
         .setAttribute("messaging.operation.name", operation)
+        .setAttribute("messaging.operation.type", operation)
         .setAttribute("messaging.destination.name", topic);
   }
 

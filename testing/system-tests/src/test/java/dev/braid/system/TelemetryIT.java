@@ -20,6 +20,7 @@ import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.testing.exporter.InMemorySpanExporter;
@@ -121,7 +122,16 @@ class TelemetryIT {
       Wait.until(() -> assertThat(calls("handled")).isPositive());
     }
     assertThat(registry.get("braid.client.handled").timer().count()).isEqualTo(calls("handled"));
+    AttributeKey<String> type = AttributeKey.stringKey("messaging.operation.type");
+    SpanData send = spans("send").getFirst();
+    assertThat(send.getAttributes().get(type)).isEqualTo("send");
     assertThat(spans("process"))
+        .allSatisfy(it -> assertThat(it.getAttributes().get(type)).isEqualTo("process"))
+        .allSatisfy(
+            it ->
+                assertThat(it.getLinks())
+                    .map(link -> link.getSpanContext().getSpanId())
+                    .containsExactly(send.getSpanId()))
         .allMatch(it -> it.getParentSpanId().equals(spans("send").getFirst().getSpanId()))
         .map(it -> it.getStatus().getStatusCode())
         .startsWith(StatusCode.ERROR)
