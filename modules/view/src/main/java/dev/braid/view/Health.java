@@ -78,6 +78,7 @@ public record Health(
     now.reports.forEach(report -> checkDisk(report, problems));
     now.view.logs().forEach(log -> checkLog(log, row(now, log), problems));
     logs.forEach(log -> checkMachines(log, nodes, problems));
+    problems.addAll(Zones.problems(nodes, logs));
     now.reports.forEach(report -> checkReplicas(report, problems));
     now.reports.forEach(report -> checkClock(report, problems));
     problems.addAll(notices(now, true));
@@ -86,7 +87,9 @@ public record Health(
     if (!isFounded || logs.stream().anyMatch(log -> log.leader == null)) {
       status = Status.UNAVAILABLE;
     }
-    return new Health(status, problems, notes(now), nodes, logs);
+    List<String> notes = notes(now);
+    notes.addAll(Zones.notes(nodes, logs));
+    return new Health(status, problems, notes, nodes, logs);
   }
 
   /** A node that stays down is replaced and then unlisted, so the cluster is well without it. */

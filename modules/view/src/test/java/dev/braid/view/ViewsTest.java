@@ -105,6 +105,32 @@ class ViewsTest {
   }
 
   @Test
+  void twoCopiesInOneZoneAreAProblemWhileAThirdZoneIsListed() {
+    Health lost = healthIn("a", "b", "a", "c");
+    assertThat(lost.status()).isEqualTo(Health.Status.DEGRADED);
+    assertThat(lost.text())
+        .contains("logs [1] have most of their voters in zone a", "zone c is lost", "nodes [4]");
+
+    Health two = healthIn("a", "b", "a");
+    assertThat(two.status()).isEqualTo(Health.Status.HEALTHY);
+    assertThat(two.notes()).anyMatch(it -> it.contains("only two zones"));
+    assertThat(healthIn("a", "b", "c").verdict()).doesNotContain("zone");
+    assertThat(healthIn("a", "a", "a").verdict()).doesNotContain("zone");
+  }
+
+  /** The first three nodes have the log. No other answers. */
+  private static Health healthIn(String... zones) {
+    List<NodeStatus> nodes =
+        IntStream.rangeClosed(1, zones.length)
+            .mapToObj(id -> new NodeInfo(id, new Address("n", id), zones[id - 1], "m" + id))
+            .map(it -> new NodeStatus(it, it.id() <= 3, false))
+            .toList();
+    var view =
+        new ClusterView(1, 1, nodes, view(3).logs(), List.of(), List.of(), List.of(), List.of());
+    return Health.of(new Snapshot(view, withThird(report(3, Role.FOLLOWER, 1)).reports));
+  }
+
+  @Test
   void aSilentNodeDegradesAndAWaitingReplicaIsExplained() {
     NodeReport second = report(2, Role.FOLLOWER, 1);
     Health oneDown =

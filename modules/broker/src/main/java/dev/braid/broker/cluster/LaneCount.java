@@ -3,6 +3,7 @@ package dev.braid.broker.cluster;
 import dev.braid.broker.lane.Lane;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.Collection;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,11 +49,16 @@ public record LaneCount(long lanes, long cursors) {
 
   /** A zone holds one replica of a log at most, so the largest zones cannot relieve the others. */
   private static long logsThatFit(ClusterMetadata metadata, int without) {
-    Map<String, Integer> byZone = new HashMap<>();
-    metadata.nodes().stream()
-        .filter(it -> !it.draining() && it.id() != without)
-        .forEach(it -> byZone.merge(it.info().zone(), 1, Integer::sum));
-    List<Integer> sizes = byZone.values().stream().sorted(Comparator.reverseOrder()).toList();
+    Map<String, List<NodeStatus>> byZone =
+        metadata.nodes().stream()
+            .filter(it -> !it.draining() && it.id() != without)
+            .collect(Collectors.groupingBy(it -> it.info().zone()));
+    List<Integer> sizes =
+        byZone.values().stream()
+            .filter(it -> !isLostZone(it, metadata))
+            .map(List::size)
+            .sorted(Comparator.reverseOrder())
+            .toList();
     int copies = Math.max(1, metadata.founding().replicas());
     long nodes = sizes.stream().mapToLong(it -> it).sum();
     long logs = FULL_LOGS_PER_NODE * nodes / copies;
@@ -60,6 +67,12 @@ public record LaneCount(long lanes, long cursors) {
       logs = Math.min(logs, FULL_LOGS_PER_NODE * nodes / (copies - large));
     }
     return logs;
+  }
+
+  /** Its last node stays listed, and limits nothing. */
+  private static boolean isLostZone(List<NodeStatus> zone, ClusterMetadata metadata) {
+    NodeStatus last = zone.getFirst();
+    return zone.size() == 1 && !last.up() && !metadata.hasReplicasOn(last.id());
   }
 
   /** All of the cluster's, sealed ones included. */

@@ -452,7 +452,7 @@ final class ControllerLeader {
             : 0;
     lost.removeIf(id -> liveness.isHeard(id, node.nanos()));
     metadata.logs().forEach(log -> log.replicas().forEach(it -> lost.remove(it.node())));
-    lost.forEach(id -> changes.add(new Change.NodeRemoved(id)));
+    changes.addAll(LostNodes.forget(lost, metadata));
     return changes;
   }
 

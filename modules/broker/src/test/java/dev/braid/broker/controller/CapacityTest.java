@@ -42,6 +42,16 @@ class CapacityTest {
   }
 
   @Test
+  void theLastNodeOfALostZoneHoldsNone() {
+    List.of(4, 7, 10, 1).forEach(node -> perform(new Operation.DrainNode(node, true)));
+    LaneCount inTwoZones = LaneCount.capacityOf(metadata);
+    NodeInfo last = new NodeInfo(13, new Address("n13", 7000), "z1", "m13");
+    metadata.apply(new Change.NodeChanged(new NodeStatus(last, false, false)));
+
+    assertThat(LaneCount.capacityOf(metadata)).isEqualTo(inTwoZones);
+  }
+
+  @Test
   void aDrainThatWouldOverfillTheHeapsIsRefusedUnlessItsNodeIsDown() {
     perform(new Operation.CreateTopic("first", 20_000, TopicSettings.DEFAULT));
     perform(new Operation.CreateTopic("second", 20_000, TopicSettings.DEFAULT));
