@@ -22,7 +22,7 @@ Copying only makes a time later. So a span with no end, a seek and a group's sta
 
 To give just the messages of the span, a copy would have to store its first time, and lanes would need an index of those times, which do not rise with the offset. That was not built. Nor could the controller keep the time of a promotion: that would change a topic's frozen bytes, and miss the copies of a rollback.
 
-Format 4 stored nothing that tells a copy from another message. For its messages, a read is partial if its span ends before the topic was created here. A span that ends between that and the promotion is [not caught](old-copies-keep-no-time.md).
+Format 4 stored nothing that tells a copy from another message. So [each of its messages counts as one](old-copies-keep-no-time.md).
 
 ## Cost
 

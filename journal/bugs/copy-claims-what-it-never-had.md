@@ -33,11 +33,11 @@ By reading, the same holds after `--messages unhandled`, for the span that a for
 
 A log dates every lane of a standby or a restore when that topic changes, which it does last as it begins to take writes. The time goes where the time of the lane's last copy went, so no format changes, and an empty lane has one too.
 
-`LiveLanes.uncopiedMillis` asks for it. A read, a trace and a new archive count all before it as dropped, and a bookmark keeps that. So one rule covers what had expired at the source, what `--messages unhandled` or an early manifest left out, and what a forced promotion lost. A standby claims no span. The lanes into which a rollback copies are not asked, so a topic that was never a copy answers as before.
+`Copies.uncopiedMillis` asks for it. A read, a trace and a new archive count all before it as dropped, and a bookmark keeps that. So one rule covers what had expired at the source, what `--messages unhandled` or an early manifest left out, and what a forced promotion lost. A standby claims no span. The lanes into which a rollback copies are not asked, so a topic that was never a copy answers as before.
 
 The time of the topic's creation would have needed no broker. But nothing else tells an empty copy from a new topic, and a forced promotion loses later messages.
 
-Format 4 cannot store the time: [that rest](old-copies-claim-too-much.md) is open.
+Format 4 cannot store the time: [that rest](old-copies-claim-too-much.md) has its own fix.
 
 ## Cost
 

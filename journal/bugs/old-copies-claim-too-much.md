@@ -1,6 +1,6 @@
 # old-copies-claim-too-much
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: the model that fixed [copy-claims-what-it-never-had](copy-claims-what-it-never-had.md), of which this is the rest
 
@@ -16,14 +16,24 @@ The fix dates a copy's lanes when it is promoted or restored, and format 4 has n
 
 ## Fix
 
-None was built, since what would be needed was never stored. A read could claim nothing from before the creation of any topic of format 4. That would send the readers of every upgraded topic to look for messages that most never had, and still miss what a forced promotion lost.
+Any topic of format 4 may have been a copy, so a read claims nothing from before that format ended (`Copies`). This page once argued that such an answer would send readers after messages that most topics never had. But "may have expired" is true, and "all" was not.
 
-Raise the format before you switch to a site, or restore there. For an older copy, read the old site's archive too.
+| what is read | it claims the span since |
+| --- | --- |
+| a cluster in format 4 | nothing |
+| one that was raised from 4 to 6 | the raise, at which each log dates all its lanes, even empty ones |
+| one that fb4bf858 raised to 5 | each lane's first stamped message, while it retains an older one; or its last message, if none is stamped |
+| an archive that this release began | the same, as of its beginning |
+| an older archive | its first manifest with a stamp, if the span may have a message with none (`UndatedCopies`) |
+
+Refusing to mirror or restore in format 4 was also proposed. It would stop a standby in the middle of an upgrade, and would mend no copy that exists. With these answers it gains nothing.
 
 ## Cost
 
-None.
+A read of an upgraded topic prints the same messages and ends with 0, but says that earlier ones may have expired. A read of an older archive first makes a binary search of its manifests.
+
+In the third and fifth rows only messages show the format. So a copy that was made in format 4 is still overclaimed there if the lanes that are read got no message before the raise, or for the time between their last message and a forced promotion. Nothing was stored that could tell.
 
 ## Test
 
-[Its script](../../testing/repro/standbys/old-copies-claim-too-much), which `OpenBugsIT` expects to fail.
+`CopiesTest`, `EndOfFormat4Test`, `OldHistoryIT.noReadClaimsASpanOfFormat4`, and [its script](../../testing/repro/standbys/old-copies-claim-too-much).

@@ -1,6 +1,6 @@
 # old-copies-keep-no-time
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: the model that fixed [copies-get-new-times](copies-get-new-times.md), of which this is the rest
 
@@ -16,14 +16,12 @@ A copy has the time of its copying, and format 4 stored nothing that tells a cop
 
 ## Fix
 
-None was built, since what would be needed was never stored, and format 4 cannot store it now. A read could call every span of format 4 partial. That would fail each such read of every upgraded topic, though most hold no copy.
-
-Raise the format before mirroring to a site. For older copies, read the span where they were first saved, or give no `--to`.
+Any message of format 4 counts as a copy, so a span that ends before the last of them is partial. They are those with no stamp. A log that goes from format 4 to 6 dates its lanes then, and an archive is judged as in [old-copies-claim-too-much](old-copies-claim-too-much.md).
 
 ## Cost
 
-None.
+Such a read with `--to` ends with 1, though most topics hold no copy. It prints the same messages.
 
 ## Test
 
-[Its script](../../testing/repro/standbys/old-copies-keep-no-time), which `OpenBugsIT` expects to fail.
+`CopiesTest`, `OldHistoryIT.noReadClaimsASpanOfFormat4`, and [its script](../../testing/repro/standbys/old-copies-keep-no-time).

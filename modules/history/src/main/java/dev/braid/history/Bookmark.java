@@ -24,6 +24,7 @@ public final class Bookmark {
    * @param read how far it has come in each lane at the cluster
    * @param archived how far the last manifest that it has read reaches
    * @param histories the stamps of what it has read at the cluster
+   * @param uncopiedMillis the time of day until which its topic may have been a copy; or 0
    */
   public record Image(
       long clusterId,
@@ -37,7 +38,8 @@ public final class Bookmark {
       @Since(5) boolean skippedLanes,
       @Since(5) List<StampedOffset> read,
       @Since(5) List<StampedOffset> archived,
-      @Since(5) List<LaneHistory> histories) {}
+      @Since(5) List<LaneHistory> histories,
+      @Since(6) long uncopiedMillis) {}
 
   /** A row before the first offset has the time of the lane's birth in place of a stamp. */
   public record LaneHistory(long lane, List<HistoryStamp> rows) {
@@ -66,6 +68,7 @@ public final class Bookmark {
   private long clusterId;
   private int topic;
   private long droppedMillis;
+  private long uncopiedMillis;
   private long manifest;
   private long inManifest;
   private Optional<Integer> archive;
@@ -85,7 +88,8 @@ public final class Bookmark {
             false,
             List.of(),
             List.of(),
-            List.of()));
+            List.of(),
+            0));
   }
 
   public Bookmark(Image image) {
@@ -93,6 +97,7 @@ public final class Bookmark {
     topic = image.topic;
     query = image.query;
     droppedMillis = image.droppedMillis;
+    uncopiedMillis = image.uncopiedMillis;
     manifest = image.manifest;
     inManifest = image.inManifest;
     archive = image.archive;
@@ -116,7 +121,8 @@ public final class Bookmark {
         skippedLanes,
         List.copyOf(read.values()),
         archived,
-        List.copyOf(histories.values()));
+        List.copyOf(histories.values()),
+        uncopiedMillis);
   }
 
   public Query query() {
@@ -153,6 +159,10 @@ public final class Bookmark {
     archive = Optional.of(id);
   }
 
+  public boolean hasAnArchive() {
+    return archive.isPresent();
+  }
+
   void noteRead(StampedOffset offset) {
     read.merge(
         offset.lane(), offset, (old, now) -> old.sealed() || old.next() > now.next() ? old : now);
@@ -176,6 +186,28 @@ public final class Bookmark {
     noteRetired(
         lane,
         given.rowsIn(lane, Range.ALL).stream().mapToLong(Offsets.Row::offset).max().orElseThrow());
+  }
+
+  /**
+   * What lies between such a guess and the lane's true end. A guess is made only at a gap, and is
+   * stored like a seal. Only a read of one key can meet its lane again with no rollback.
+   *
+   * @param ends of retired lanes whose children are retired too
+   */
+  List<Span> lowGuesses(Map<Long, Long> ends) {
+    if (!skippedLanes || archive.isPresent() || query.key().isEmpty()) {
+      return List.of();
+    }
+    return read.values().stream()
+        .filter(it -> it.sealed() && it.next() < ends.getOrDefault(it.lane(), 0L))
+        .map(it -> new Span(it.lane(), Range.ALL, it.next(), ends.get(it.lane())))
+        .toList();
+  }
+
+  void replaceGuess(Span beyond) {
+    histories.remove(beyond.lane());
+    read.put(
+        beyond.lane(), new StampedOffset(beyond.lane(), beyond.to(), HistoryStamp.UNKNOWN, true));
   }
 
   boolean isFinishedWith(long lane) {
@@ -260,10 +292,27 @@ public final class Bookmark {
     return droppedMillis < query.fromMillis() ? 0 : droppedMillis;
   }
 
-  /** What a copy never had counts as dropped. A bookmark of another topic is left as it is. */
+  /** The time of day up to which it may lack wanted messages, for any reason; or 0. */
+  public long unclaimedMillis() {
+    return Math.max(droppedMillis(), uncopiedMillis < query.fromMillis() ? 0 : uncopiedMillis);
+  }
+
+  /**
+   * What a copy never had counts as dropped before the first read. A later time says nothing of
+   * what this has been given, so it is kept apart. A bookmark of another topic is left as it is.
+   */
   public void noteUncopied(LiveLanes lanes) {
     if (clusterId == 0 || isOf(lanes.clusterId(), lanes.topic().id())) {
-      noteDropped(lanes.uncopiedMillis());
+      long dated = lanes.copies().uncopiedMillis();
+      noteDropped(clusterId == 0 ? dated : 0);
+      noteUncopied(Math.max(dated, lanes.copies().undatedMillis()));
+    }
+  }
+
+  /** Only a time that adds something is kept, since it takes format 6. */
+  public void noteUncopied(long millis) {
+    if (millis > droppedMillis) {
+      uncopiedMillis = Math.max(uncopiedMillis, millis);
     }
   }
 

@@ -3,16 +3,13 @@ package dev.braid.history;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.protocol.model.ClusterView;
-import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.HistoryStamps;
-import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
-import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
 import java.util.Comparator;
@@ -31,10 +28,7 @@ import java.util.stream.Stream;
 
 /** The lanes of a running cluster that may hold a query's messages, and the offsets to read. */
 public final class LiveLanes {
-  /** Later than every time of day. */
-  public static final long STILL_COPYING = Era.timeOfDay(Long.MAX_VALUE);
-
-  private static final int CONCURRENT_CALLS = 8;
+  static final int CONCURRENT_CALLS = 8;
   private static final int MOST_ROUNDS = 50;
   private static final Duration FROZEN_PAUSE = Duration.ofMillis(100);
 
@@ -205,9 +199,7 @@ public final class LiveLanes {
     for (Located child : located.values()) {
       if (child.extent.earlier().isPresent() && lacksAParent(child)) {
         List<LaneExtent.Earlier> withMessages = child.extent.earlier().orElseThrow();
-        withMessages.stream()
-            .filter(it -> it.range().overlaps(range))
-            .forEach(it -> ends.merge(it.lane(), it.end(), Math::max));
+        nearestAncestors(child).forEach(it -> ends.merge(it.lane(), it.end(), Math::max));
         child.lane.parents().stream()
             .filter(parent -> withMessages.stream().noneMatch(it -> it.lane() == parent))
             .forEach(parent -> ends.putIfAbsent(parent, 0L));
@@ -215,6 +207,41 @@ public final class LiveLanes {
     }
     ends.keySet().removeAll(located.keySet());
     return ends;
+  }
+
+  /**
+   * Its nearest ancestors that had messages, each with the wanted positions at which it may be
+   * that. A merge of format 5 also names those that only one of its empty parents is nearest to.
+   */
+  List<LaneExtent.Earlier> nearestAncestors(Located child) {
+    Range wanted = rangeIn(child);
+    List<LaneExtent.Earlier> named =
+        child.extent.earlier().orElse(List.of()).stream()
+            .filter(it -> it.range().overlaps(wanted))
+            .map(it -> new LaneExtent.Earlier(it.lane(), it.range().intersect(wanted), it.end()))
+            .toList();
+    List<LaneExtent.Earlier> parents =
+        named.stream().filter(it -> child.lane.parents().contains(it.lane())).toList();
+    return named.stream()
+        .filter(
+            it ->
+                parents.contains(it)
+                    || widthWithin(it.range(), parents.stream().map(LaneExtent.Earlier::range))
+                        < it.range().width())
+        .toList();
+  }
+
+  /** By lane, where the retired ancestors that these lanes name ended, unless they are parents. */
+  Map<Long, Long> distantEnds() {
+    Set<Long> parents = parents();
+    return located.values().stream()
+        .flatMap(it -> it.extent.earlier().orElse(List.of()).stream())
+        .filter(it -> isAbsent(it.lane()) && !parents.contains(it.lane()))
+        .collect(Collectors.toMap(LaneExtent.Earlier::lane, LaneExtent.Earlier::end, Math::max));
+  }
+
+  private static long widthWithin(Range range, Stream<Range> disjoint) {
+    return disjoint.filter(range::overlaps).mapToLong(it -> it.intersect(range).width()).sum();
   }
 
   /** Retired parents of which some child does not know where they ended. */
@@ -233,75 +260,18 @@ public final class LiveLanes {
         .min();
   }
 
-  /**
-   * The time of day up to which these lanes have saved copies; or 0. A copy has the time of its
-   * copying, so a span that ends by then may lack messages that were first saved in it.
-   */
-  public long copiedMillis() {
-    if (isStillCopying()) {
-      return STILL_COPYING;
-    }
-    return located.values().stream()
-        .filter(it -> it.extent.start() < it.extent.end())
-        .gather(Gatherers.mapConcurrent(CONCURRENT_CALLS, this::copiedMillis))
-        .reduce(0L, Math::max);
-  }
-
-  /** Format 4 stamped nothing, and dated no copy: any of its messages may predate the topic. */
-  private long copiedMillis(Located lane) {
-    LaneExtent extent = lane.extent;
-    boolean isStamped = StampedOffset.of(lane.id(), extent.start() + 1, extent.history()).isKnown();
-    long undated = isStamped ? 0 : Era.timeOfDay(topic.createdMillis());
-    if (extent.timeMillis() == 0) {
-      return undated; // The cluster is still in that format.
-    }
-    return Math.max(
-        undated, unlessExpired(() -> admin.dateCopies(lane.id())).orElse(extent.timeMillis()));
-  }
-
-  /**
-   * The time of day until which the topic was a standby or was being restored; or 0. It may never
-   * have had what its source saved by then. Once the lanes of that time are retired, {@link
-   * #droppedMillis()} is later.
-   */
-  public long uncopiedMillis() {
-    if (isStillCopying()) {
-      return timeMillis().orElse(Era.timeOfDay(topic.createdMillis()));
-    }
-    return located.values().stream()
-        .filter(it -> it.extent.timeMillis() > 0 && !isOfRollback(it))
-        .gather(Gatherers.mapConcurrent(CONCURRENT_CALLS, this::uncopiedMillis))
-        .reduce(0L, Math::max);
-  }
-
-  /** If it has just been retired, its heirs were born later. */
-  private long uncopiedMillis(Located lane) {
-    return unlessExpired(() -> admin.dateCopies(lane.id())).orElseGet(() -> droppedMillisNow(lane));
-  }
-
-  private boolean isStillCopying() {
-    return topic.role() == TopicRole.STANDBY || topic.isBeingRestored();
-  }
-
-  /** Its copies are of the topic's own messages. Neither the topic nor a seal began it. */
-  private static boolean isOfRollback(Located lane) {
-    LaneInfo.Origin origin = lane.lane.origin();
-    return !Ids.isStarting(lane.id())
-        && lane.extent.earlier().isEmpty()
-        && origin.depth() == 0
-        && origin.quietMillis() == 0;
+  public Copies copies() {
+    return new Copies(admin, this);
   }
 
   /** Whether some of a lane's wanted positions were in a parent that retention has removed. */
   boolean lacksAParent(Located child) {
     Range wanted = rangeIn(child);
-    long covered =
+    Stream<Range> present =
         child.lane.parents().stream()
-            .map(located::get)
-            .filter(it -> it != null && it.lane.range().overlaps(wanted))
-            .mapToLong(it -> it.lane.range().intersect(wanted).width())
-            .sum();
-    return !child.lane.parents().isEmpty() && covered < wanted.width();
+            .filter(it -> !isAbsent(it))
+            .map(it -> located.get(it).lane.range());
+    return !child.lane.parents().isEmpty() && widthWithin(wanted, present) < wanted.width();
   }
 
   /** The time of day up to which retention may have dropped wanted messages; or 0. */
@@ -336,6 +306,7 @@ public final class LiveLanes {
 
   private void requireNoneReopened(Bookmark bookmark) {
     Map<Long, Long> ends = retiredEnds();
+    bookmark.lowGuesses(distantEnds()).forEach(it -> ends.remove(it.lane()));
     Stream<Long> changed =
         bookmark
             .claims()
@@ -421,7 +392,7 @@ public final class LiveLanes {
         .orElseGet(() -> new LiveLanes(admin, topic.name(), query).droppedMillis());
   }
 
-  private static <T> Optional<T> unlessExpired(Supplier<T> call) {
+  static <T> Optional<T> unlessExpired(Supplier<T> call) {
     try {
       return Optional.of(call.get());
     } catch (BraidException e) {

@@ -94,6 +94,13 @@ public final class LiveReader {
         bookmark.noteSkippedLanes();
       }
     }
+    Set<Long> nearest = lanes.retiredEnds().keySet();
+    for (Span beyond : bookmark.lowGuesses(lanes.distantEnds())) {
+      if (nearest.contains(beyond.lane())) {
+        missing.add(beyond.toString()); // A rollback may have added them since it was named.
+      }
+      bookmark.replaceGuess(beyond);
+    }
     if (isNew || missing.isEmpty()) {
       return List.of();
     }
@@ -163,9 +170,9 @@ public final class LiveReader {
       return parents.stream().map(it -> restOf(it, wanted)).toList();
     }
     List<Span> retired =
-        child.extent().earlier().orElseThrow().stream()
-            .filter(it -> lanes.isAbsent(it.lane()) && it.range().overlaps(wanted))
-            .map(it -> new Span(it.lane(), it.range().intersect(wanted), 0, it.end()))
+        lanes.nearestAncestors(child).stream()
+            .filter(it -> lanes.isAbsent(it.lane()))
+            .map(it -> new Span(it.lane(), it.range(), 0, it.end()))
             .toList();
     return given.ahead(retired).stream().map(Span::toString).toList();
   }

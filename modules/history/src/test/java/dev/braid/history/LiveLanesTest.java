@@ -78,7 +78,7 @@ class LiveLanesTest {
                 case "dateCopies" -> arguments[0].equals(starting) ? promoted : 7L;
                 default -> throw new AssertionError(method);
               };
-      assertThat(new LiveLanes(admin(answers), "pay", Query.ALL).uncopiedMillis())
+      assertThat(new LiveLanes(admin(answers), "pay", Query.ALL).copies().uncopiedMillis())
           .isEqualTo(promoted);
     }
   }
@@ -95,7 +95,7 @@ class LiveLanesTest {
             });
   }
 
-  private static Admin admin(InvocationHandler answers) {
+  static Admin admin(InvocationHandler answers) {
     return (Admin)
         Proxy.newProxyInstance(Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, answers);
   }

@@ -31,6 +31,7 @@ class RetiredLaneTest implements Receiver {
   private static final LaneInfo CHILD = lane(2, 0, Range.ALL.end(), 1, 1L);
   private static final long STAMP = 7;
   private static final Problem RETIRED = new Problem(Problem.Code.OVERTAKEN, "no such lane");
+  private static final Query KEY = new Query(Optional.of("k"), Optional.empty(), 0, Long.MAX_VALUE);
 
   private final List<String> missing = new ArrayList<>();
   private Bookmark bookmark = new Bookmark(Query.ALL);
@@ -204,6 +205,69 @@ class RetiredLaneTest implements Receiver {
             "lane 2, offsets 0 to 19",
             "lane 1, offsets from 10, if it had any",
             "lane 3, offsets 0 to 4");
+  }
+
+  /** A merge of format 5 names what its empty parent 9 inherited, at all of that lane's range. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKeysBookmarkIgnoresAnAncestorThatItsOwnLaneHides(boolean sawIt) {
+    passTwoGenerationsOfAKey(sawIt);
+
+    read(Map.of(lane(5, 0, Range.ALL.end(), 3, 4L, 9L), afterAMerge()));
+    read(Map.of(lane(6, 0, Range.ALL.end(), 4, 5L), afterAMerge()));
+
+    assertThat(missing).isEmpty();
+  }
+
+  /** It has not seen the merge, so the first lane may have grown in a rollback. */
+  @Test
+  void aGuessedEndIsNamedOnceMoreAndNeverRefused() {
+    passTwoGenerationsOfAKey(true);
+
+    read(Map.of(lane(6, 0, Range.ALL.end(), 4, 5L), afterAMerge()));
+    read(Map.of(lane(6, 0, Range.ALL.end(), 4, 5L), afterAMerge()));
+
+    assertThat(missing).containsOnlyOnce("lane 1, offsets 100 to 199");
+  }
+
+  @Test
+  void aKeysBookmarkStillNamesALaneThatCameAndWentBeforeAnEmptyOne() {
+    bookmark = new Bookmark(KEY);
+    read(Map.of(PARENT, parent(200, STAMP)));
+
+    read(Map.of(lane(6, 0, Range.ALL.end(), 4, 5L), afterAMerge()));
+
+    assertThat(missing).contains("lane 4, offsets 0 to 9");
+  }
+
+  @Test
+  void andIsStillRefusedAfterAGapIfAParentHasGrown() {
+    passTwoGenerationsOfAKey(true);
+
+    var grown = new LaneExtent.Earlier(3, KEY.range(), 21);
+    assertRefused(Map.of(lane(4, 0, Range.ALL.end(), 2, 3L), child(Optional.of(List.of(grown)))));
+  }
+
+  /** Lane 1 ends at 200, lane 3 comes and goes, and the bookmark reaches the end of lane 4. */
+  private void passTwoGenerationsOfAKey(boolean sawTheFirst) {
+    bookmark = new Bookmark(KEY);
+    if (sawTheFirst) {
+      read(Map.of(PARENT, parent(100, STAMP)));
+    }
+    var earlier = Optional.of(List.of(new LaneExtent.Earlier(3, KEY.range(), 20)));
+    read(
+        Map.of(
+            lane(4, KEY.range().start(), KEY.range().end(), 2, 3L),
+            new LaneExtent(0, 10, 10, 10, 0, 0, false, List.of(), 0, earlier, List.of())));
+    missing.clear();
+  }
+
+  private static LaneExtent afterAMerge() {
+    return child(
+        Optional.of(
+            List.of(
+                new LaneExtent.Earlier(4, KEY.range(), 10),
+                new LaneExtent.Earlier(PARENT.id(), Range.ALL, 200))));
   }
 
   @Test

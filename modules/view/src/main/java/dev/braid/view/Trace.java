@@ -41,7 +41,7 @@ public record Trace(List<Long> lanes, List<Step> messages, boolean complete, lon
     Search search = new Search(live, query, deadline);
     List<LiveLanes.Located> lanes = live.parentsFirst();
     boolean complete = lanes.reversed().stream().allMatch(search::backThrough);
-    long uncopied = live.uncopiedMillis();
+    long uncopied = Math.max(live.copies().uncopiedMillis(), live.copies().undatedMillis());
     return new Trace(
         lanes.stream().map(LiveLanes.Located::id).toList(),
         List.copyOf(search.found),

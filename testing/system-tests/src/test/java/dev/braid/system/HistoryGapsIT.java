@@ -101,6 +101,26 @@ class HistoryGapsIT {
         .doesNotContain("\"value\"");
   }
 
+  /** The archive begins after an expiry, whose time does not tell these two bookmarks apart. */
+  @Test
+  void aLaterArchiveRefusesOnlyABookmarkThatHasMissedMessages() throws IOException {
+    String behind = "read pay --json --key shop --bookmark behind";
+    send("1");
+    assertThat(values(behind)).containsExactly("1");
+    send("2");
+    assertThat(values(READ + " --key shop")).containsExactly("1", "2");
+    cluster.admin.alterTopic("pay", BRIEF);
+    Wait.until(() -> assertThat(values("read pay --json")).isEmpty());
+    cluster.admin.alterTopic("pay", KEPT);
+    archive("store");
+
+    assertThat(release.fail(1, behind + " --archive store", "")).contains("may have expired");
+    for (String next : List.of("3", "4")) {
+      send(next);
+      assertThat(values(READ + " --key shop --archive store")).containsExactly(next);
+    }
+  }
+
   @Test
   void aSlowReadGetsWhatExpiresMeanwhileFromTheArchive() throws IOException {
     archive("store");

@@ -65,6 +65,28 @@ class OldHistoryIT {
         .contains("new");
   }
 
+  /** Format 4 kept no trace of a copy, which has later times and may lack what came before. */
+  @Test
+  void noReadClaimsASpanOfFormat4() throws Exception {
+    boolean isFormat4 = release.equals("a5a6928b");
+    cluster.startOn(folder.resolve("nodes.tar.gz"), Map.of());
+    braid.environment.put("BRAID_SEEDS", cluster.seeds());
+    String last =
+        ReadIT.field(braid.shell("cat all"), "time").stream().max(String::compareTo).orElseThrow();
+    for (boolean isRaised : List.of(false, true)) {
+      if (isRaised) {
+        braid.text("cluster upgrade");
+      }
+      for (String read : List.of(LIVE, OFFLINE)) {
+        assertThat(braid.shell(read).err()).contains("\"earlier_expired\":" + isFormat4);
+        Release.Ended span = braid.shell(read + " --to " + last);
+        assertThat(span.status()).isEqualTo(isFormat4 ? 1 : 0);
+        assertThat(span.err()).contains("\"gaps\":" + isFormat4);
+        assertThat(span.jsonLines()).hasSizeGreaterThanOrEqualTo(60);
+      }
+    }
+  }
+
   @Test
   void itsArchiveIsRestoredWithItsGroup() {
     cluster.start(1, Map.of());

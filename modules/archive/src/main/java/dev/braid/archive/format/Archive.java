@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * <pre>
  * TOPIC/identity
  * TOPIC/copied/TIME
+ * TOPIC/undated/TIME
  * TOPIC/data/HOUR/RANDOM.MANIFEST
  * TOPIC/manifests/THOUSANDS/NUMBER
  * TOPIC/indexes/FIRST-LAST-OLDEST-NEWEST
@@ -30,6 +31,7 @@ public final class Archive {
   private static final String MANIFESTS = "manifests";
   private static final String INDEXES = "indexes";
   private static final String COPIED = "copied";
+  private static final String UNDATED = "undated";
   private static final String EXPIRED = "expired";
   private static final int MANIFESTS_PER_FOLDER = 1_000;
 
@@ -159,6 +161,18 @@ public final class Archive {
     if (millis > 0) {
       create(COPIED + "/" + name(millis), new byte[0]);
     }
+  }
+
+  /**
+   * The time of day until which its topic may have been a copy in format 4; or 0. Empty if a copier
+   * of a release before format 6 began it.
+   */
+  public OptionalLong undatedMillis() {
+    return numbersIn(UNDATED, 1).stream().mapToLong(it -> it[0]).max();
+  }
+
+  public void addUndated(long millis) {
+    create(UNDATED + "/" + name(millis), new byte[0]);
   }
 
   public Expired expired() {

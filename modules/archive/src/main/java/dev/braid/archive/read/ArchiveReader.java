@@ -5,12 +5,14 @@ import dev.braid.archive.format.DataObject;
 import dev.braid.archive.format.Manifest;
 import dev.braid.history.Bookmark;
 import dev.braid.history.LiveReader;
+import dev.braid.history.Offsets;
 import dev.braid.history.Query;
 import dev.braid.history.Receiver;
 import dev.braid.history.StampedOffset;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Page;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Gatherers;
 
 /**
@@ -80,8 +82,10 @@ public final class ArchiveReader {
     boolean isNew = bookmark.bindTo(start.identity().clusterId(), start.identity().topic());
     if (isNew) {
       bookmark.noteDropped(Math.max(start.droppedMillis(), expired.newestMillis()));
-    } else if (start.droppedMillis() > bookmark.droppedMillis()
-        && start.droppedMillis() >= bookmark.query().fromMillis()) {
+    } else if (!bookmark.hasAnArchive()
+        && start.droppedMillis() > bookmark.droppedMillis()
+        && start.droppedMillis() >= bookmark.query().fromMillis()
+        && !hasReachedItsStart(expired.manifests(), archive, newest, bookmark)) {
       throw new IllegalArgumentException(
           "the bookmark was made without the archive, and its next messages may have expired"
               + " before that began: go on with --archive '', or use a new bookmark");
@@ -96,6 +100,19 @@ public final class ArchiveReader {
       }
       bookmark.moveTo(expired.manifests(), 0);
     }
+  }
+
+  /**
+   * The time of an archive's start is the latest of all its lanes, so only offsets tell whether one
+   * bookmark has missed anything. A first manifest may still list a lane that it is too late for.
+   */
+  private static boolean hasReachedItsStart(
+      long oldest, Archive archive, Manifest newest, Bookmark bookmark) {
+    Set<Long> archived = Offsets.of(newest.archived()).lanes();
+    return oldest <= newest.number()
+        && bookmark.hasGiven(
+            archive.manifest(oldest, newest).archived(),
+            it -> archived.contains(it) || newest.topic().listed().contains(it));
   }
 
   /** Whether the cluster gave it all that it wants of the manifests before one that is left. */

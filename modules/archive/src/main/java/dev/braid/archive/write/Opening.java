@@ -9,6 +9,7 @@ import dev.braid.archive.store.StoreException;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.ArchiveNames;
+import dev.braid.history.Copies;
 import dev.braid.history.LiveLanes;
 import dev.braid.history.Offsets;
 import dev.braid.history.Query;
@@ -61,7 +62,9 @@ final class Opening {
       requireNoneOwed(
           Observation.take(admin, view, topic), admin, names); // Before anything is made.
       createGroups(admin, names);
-      archive.addCopied(new LiveLanes(admin, names.topic(), Query.ALL).copiedMillis());
+      Copies copies = new LiveLanes(admin, names.topic(), Query.ALL).copies();
+      archive.addCopied(copies.copiedMillis());
+      archive.addUndated(copies.undatedMillis());
       archive.add(firstManifest(admin, identity, names));
     }
     Manifest newest = archive.newest();
@@ -165,7 +168,7 @@ final class Opening {
    */
   private static long lackedMillis(LiveLanes lanes) {
     long dropped = lanes.droppedMillis();
-    long uncopied = lanes.uncopiedMillis();
+    long uncopied = lanes.copies().uncopiedMillis();
     return dropped == 0 ? uncopied : Math.max(dropped, uncopied + 1);
   }
 

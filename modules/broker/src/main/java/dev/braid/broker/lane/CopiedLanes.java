@@ -8,6 +8,7 @@ import dev.braid.protocol.codec.Codec;
 import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Era;
+import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicInfo;
@@ -35,6 +36,7 @@ final class CopiedLanes {
   record Times(List<LastCopy> lanes) implements Ending {}
 
   private static final int TIMES_FORMAT = 5;
+  private static final int UNDATED_FORMAT = 6;
   private static final Codec<Ending> ENDING = Codec.of(Ending.class);
 
   private final Lanes lanes;
@@ -105,6 +107,16 @@ final class CopiedLanes {
             .filter(it -> it.info().topic() == topic.id())
             .forEach(it -> date(it, lanes));
       }
+    }
+  }
+
+  /**
+   * Dates every lane as the log leaves format 4, which had no stamps. Any of them may have been
+   * part of a standby or a restore until then, and that format kept no trace of it.
+   */
+  void beginHistory(int format) {
+    if (format >= UNDATED_FORMAT && lanes.historyStamp == HistoryStamp.UNKNOWN) {
+      lanes.all().forEach(it -> date(it, lanes));
     }
   }
 

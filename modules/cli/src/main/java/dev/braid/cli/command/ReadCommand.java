@@ -5,8 +5,10 @@ import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.Manifest;
 import dev.braid.archive.read.ArchiveBehind;
 import dev.braid.archive.read.ArchiveReader;
+import dev.braid.archive.read.UndatedCopies;
 import dev.braid.client.Admin;
 import dev.braid.history.Bookmark;
+import dev.braid.history.Copies;
 import dev.braid.history.LiveLanes;
 import dev.braid.history.LiveReader;
 import dev.braid.history.Query;
@@ -160,9 +162,9 @@ final class ReadCommand implements Callable<Integer>, Receiver {
 
   private String aboutCopies() {
     return " Messages that were first saved in the span may be missing, since a copy has the time"
-        + " of its copying. Read the span where they were first saved, or from that site's archive;"
-        + " or give no --to"
-        + (copiedMillis == LiveLanes.STILL_COPYING
+        + " of its copying, and any message of format 4 may be one. Read the span where they"
+        + " were first saved, or from that site's archive; or give no --to"
+        + (copiedMillis == Copies.STILL_COPYING
             ? "."
             : ". Copies may have been saved here until " + time(copiedMillis) + ".");
   }
@@ -177,7 +179,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
         admin -> {
           LiveLanes lanes = new LiveLanes(admin, topic, bookmark.query());
           reachedMillis = lanes.timeMillis().orElse(beganMillis);
-          noteCopies(lanes::copiedMillis);
+          noteCopies(lanes.copies()::copiedMillis);
           bookmark.noteUncopied(lanes);
           return store.isGiven()
               ? store.use(topic, archive -> readBoth(admin, lanes, archive))
@@ -187,9 +189,10 @@ final class ReadCommand implements Callable<Integer>, Receiver {
 
   private boolean readOffline(Archive archive) {
     archiveWritten = Instant.ofEpochMilli(archive.newest().timeMillis()).toString();
-    noteCopies(archive::copiedMillis);
+    long undated = noteCopiesIn(archive);
     boolean finished = ArchiveReader.read(archive, bookmark, this);
-    if (archive.copiedMillis() == LiveLanes.STILL_COPYING) {
+    bookmark.noteUncopied(undated);
+    if (archive.copiedMillis() == Copies.STILL_COPYING) {
       bookmark.noteDropped(archive.newest().timeMillis()); // It does not know when that ended.
     }
     return finished;
@@ -209,8 +212,18 @@ final class ReadCommand implements Callable<Integer>, Receiver {
               + " has ended, and later messages may have expired: read it with --offline, and the"
               + " cluster with --archive ''");
     }
-    noteCopies(archive::copiedMillis);
-    return LiveReader.read(new ArchiveBehind(archive, bookmark, this), lanes, bookmark, this);
+    long undated = noteCopiesIn(archive);
+    boolean finished =
+        LiveReader.read(new ArchiveBehind(archive, bookmark, this), lanes, bookmark, this);
+    bookmark.noteUncopied(undated);
+    return finished;
+  }
+
+  /** Returns the time until which its topic may have been a copy in format 4; or 0. */
+  private long noteCopiesIn(Archive archive) {
+    long undated = UndatedCopies.untilMillis(archive, bookmark.query());
+    noteCopies(() -> Math.max(archive.copiedMillis(), undated));
+    return undated;
   }
 
   private static boolean retainsFor(Manifest.Start archive, ClusterView view) {
@@ -286,8 +299,8 @@ final class ReadCommand implements Callable<Integer>, Receiver {
 
   private void report(boolean finished) {
     Query query = bookmark.query();
-    boolean expired = bookmark.droppedMillis() > 0;
-    long since = expired ? bookmark.droppedMillis() + 1 : query.fromMillis();
+    boolean expired = bookmark.unclaimedMillis() > 0;
+    long since = expired ? bookmark.unclaimedMillis() + 1 : query.fromMillis();
     boolean isOpen = query.toMillis() > Math.max(beganMillis, reachedMillis);
     long until = isOpen ? query.toMillis() : Math.min(query.toMillis(), reachedMillis);
     var summary =

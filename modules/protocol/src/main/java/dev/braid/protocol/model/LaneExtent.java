@@ -15,7 +15,8 @@ import java.util.Optional;
  * @param closed whether it takes no appends, being sealed or frozen
  * @param children empty unless it is sealed
  * @param timeMillis no message from {@code end} on is earlier than this time of day; or 0
- * @param earlier the nearest ancestors that had messages, if they are known
+ * @param earlier the nearest ancestors that had messages, if they are known. In a lane that was
+ *     born in format 6, each has only the positions at which it is the nearest
  * @param history the stamps of its messages
  */
 public record LaneExtent(
