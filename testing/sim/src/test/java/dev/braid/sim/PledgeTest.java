@@ -190,6 +190,17 @@ class PledgeTest {
     save();
   }
 
+  /** Both still reach the controller's followers. */
+  @Test
+  @KnownBug(value = "release-has-no-way-round-a-cut", failure = "saved within 5 s")
+  void aCutThatMovesToBAndTheControllersLeaderStopsNoLog() {
+    moveTheCutToB();
+    Machine leader = cluster.leaderOf(Ids.CONTROLLER_LOG).machine();
+    world.network().partition(List.of(leader), machines(List.of(a, c)));
+
+    save();
+  }
+
   /** All three run, and the controller waits for one of its own. */
   @Test
   @KnownBug(value = "bound-without-a-controller", failure = "saved within 5 s")
