@@ -32,6 +32,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The data path: frames, and who owns a buffer](data-path.md), and its targets beside every run
 - [Batch frames, and a node's cost for each message](batch-frames.md)
 - [Runs at full size](full-size-runs.md)
+- [A cost of CPU in the simulator](simulated-cpu.md), under which a lost zone fails there too
 - [Where the time goes](where-time-goes.md) on 90 brokers: a tail of slow machines, spent in producers
 - [A quiet message's packets and waits at full size](packets-and-waits.md), and TLS's handshakes there
 - [Eighteen brokers, each with its full load](eighteen-brokers.md): BBR, naps and ticks are not what makes the tail

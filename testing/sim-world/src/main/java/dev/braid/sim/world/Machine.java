@@ -26,7 +26,9 @@ public final class Machine {
   private SimProcess process;
   private Bottleneck outward;
   private Bottleneck inward;
-  private long nanosPerEvent;
+  private CpuCosts costs = CpuCosts.FREE;
+  private long handshakesEndAt;
+  long busyNanos;
   private Optional<String> certifiedName = Optional.empty();
   private boolean powered = true;
   private long wallSkewMillis;
@@ -152,11 +154,34 @@ public final class Machine {
    * Limits the frames, timers and disk events that it handles a second. 0, the default, is none.
    */
   public void limitCpu(long eventsPerSecond) {
-    nanosPerEvent = eventsPerSecond == 0 ? 0 : Clock.SECOND / eventsPerSecond;
+    chargeCpu(new CpuCosts(eventsPerSecond == 0 ? 0 : Clock.SECOND / eventsPerSecond, 0, 0, 0));
   }
 
-  long nanosPerEvent() {
-    return nanosPerEvent;
+  /** The same, with a cost for each kind of work. */
+  public void chargeCpu(CpuCosts costs) {
+    this.costs = costs;
+  }
+
+  /** Keeps its loop from running for so long, as a host does when it steals the core. */
+  public void stall(long nanos) {
+    if (isUp()) {
+      process.spend(nanos);
+    }
+  }
+
+  /** For how long its loop has been working or stalled, in all. */
+  public long busyNanos() {
+    return busyNanos;
+  }
+
+  CpuCosts costs() {
+    return costs;
+  }
+
+  /** Queues a handshake, and returns how long it will be until that is done. */
+  long queueHandshake() {
+    handshakesEndAt = Math.max(handshakesEndAt, world.now()) + costs.handshake();
+    return handshakesEndAt - world.now();
   }
 
   /** What follows once a throwable has ended the process. By default, the run fails. */
@@ -173,7 +198,6 @@ public final class Machine {
     return isUp() ? process.connections().size() : 0;
   }
 
-  /** How long a frame that is sent now, to or from here, queues here. */
   /** When a frame from another machine last arrived; 0 if none has. */
   public long heardAt(Machine other) {
     return other.index < heardAt.length ? heardAt[other.index] : 0;

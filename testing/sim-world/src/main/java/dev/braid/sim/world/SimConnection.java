@@ -40,6 +40,7 @@ final class SimConnection implements Connection {
   /** Its events that wait among the clients'. Later ones must follow them. */
   private int queued;
 
+  private boolean queuedForHandshake;
   private boolean pumping;
   private boolean swallowing;
   private boolean deaf;
@@ -73,6 +74,10 @@ final class SimConnection implements Connection {
       world.after(network.retransmitNanos(), () -> shakeHands(deadline));
     } else if (!remote.isUp() || remote.process().acceptor() == null) {
       shut();
+    } else if (remote.costs().handshake() > 0 && !queuedForHandshake) {
+      queuedForHandshake = true;
+      long done = world.now() + remote.queueHandshake();
+      world.after(Math.min(done, deadline + 1) - world.now(), () -> shakeHands(deadline));
     } else {
       SimProcess server = remote.process();
       peer = new SimConnection(world, server, owner.machine(), server.acceptor(), number);
@@ -94,6 +99,7 @@ final class SimConnection implements Connection {
     if (closed) {
       return;
     }
+    owner.spend(owner.machine().costs().of(frame));
     world.record(Checksum.of(frame, 0, frame.length));
     long holdNanos = network.showTaps(new SimNetwork.Frame(owner.machine(), remote, number, frame));
     if (unreadBytes > UNREAD_BYTES) {
@@ -226,6 +232,7 @@ final class SimConnection implements Connection {
     if (closed || deaf) {
       return;
     }
+    owner.spend(owner.machine().costs().of(frame));
     deaf = frame.length > frameLimit;
     if (deaf) {
       listener.onOversized(this, frame.length);

@@ -125,7 +125,7 @@ final class SimProcess implements Loop, Network {
   }
 
   boolean queuesClients() {
-    return isReadingClients || machine.nanosPerEvent() > 0;
+    return isReadingClients || machine.costs().event() > 0;
   }
 
   private void readClients() {
@@ -133,7 +133,7 @@ final class SimProcess implements Loop, Network {
     for (int events = 0; !unread.isEmpty() && events < CLIENT_EVENTS_PER_TURN; ) {
       ClientFrame frame = unread.remove();
       events += frame.events;
-      spend(frame.events - 1);
+      spend((frame.events - 1) * machine.costs().event());
       deliver(frame.read);
     }
     if (isReadingClients) {
@@ -143,16 +143,17 @@ final class SimProcess implements Loop, Network {
 
   /** On a machine of limited CPU, an event waits for those before it, and then takes its time. */
   private void runOrQueue(Runnable task, Queue<Runnable> missed) {
-    if (machine.nanosPerEvent() == 0 && busyUntil <= world.now()) {
+    if (machine.costs().event() == 0 && busyUntil <= world.now()) {
       runUnlessPaused(task, missed);
     } else {
-      spend(1);
+      spend(machine.costs().event());
       world.after(busyUntil - world.now(), () -> runUnlessPaused(task, missed));
     }
   }
 
-  private void spend(int events) {
-    busyUntil = Math.max(busyUntil, world.now()) + events * machine.nanosPerEvent();
+  void spend(long nanos) {
+    busyUntil = Math.max(busyUntil, world.now()) + nanos;
+    machine.busyNanos += nanos;
   }
 
   private void runUnlessPaused(Runnable task, Queue<Runnable> missed) {

@@ -65,6 +65,46 @@ class WorldTest {
   }
 
   @Test
+  void aLoopThatPaysForFramesReadsThemLate() {
+    Connection connection = connect();
+    server.chargeCpu(new CpuCosts(1, SECOND / 100, SECOND / 1_000, 0));
+    for (int i = 0; i < 100; i++) {
+      connection.send(new byte[10]);
+    }
+    world.runFor(SECOND);
+    assertThat(atServer.events).hasSizeBetween(50, 99);
+
+    world.runFor(2 * SECOND);
+    assertThat(atServer.events).hasSize(100);
+    assertThat(server.busyNanos()).isBetween(2 * SECOND, 2 * SECOND + 1_000);
+  }
+
+  @Test
+  void aStalledLoopHearsNothingUntilItRuns() {
+    Connection connection = connect();
+    server.stall(2 * SECOND);
+    connection.send(bytes("a"));
+    world.runFor(SECOND);
+    assertThat(atServer.events).isEmpty();
+
+    world.runFor(2 * SECOND);
+    assertThat(atServer.events).containsExactly("a");
+  }
+
+  @Test
+  void aDialBehindTooManyHandshakesTimesOut() {
+    server.boot();
+    server.listen(atServer);
+    server.chargeCpu(new CpuCosts(0, 0, 0, 3 * SECOND / 4));
+    var network = client.boot().network();
+    List.of("a", "b", "c")
+        .forEach(text -> network.connect(server.address(), atClient).send(bytes(text)));
+    world.runFor(5 * SECOND);
+    assertThat(atServer.events).hasSize(2);
+    assertThat(atClient.events).containsExactly("closed");
+  }
+
+  @Test
   void aKillIsHeard() {
     connect();
     server.kill();

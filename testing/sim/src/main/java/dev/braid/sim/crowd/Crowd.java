@@ -8,11 +8,13 @@ import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.crowd.PacketBudgets.Port;
 import dev.braid.sim.crowd.Second.Spread;
+import dev.braid.sim.world.CpuCosts;
 import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,8 +30,8 @@ final class Crowd {
   /** The part of a broker's budget that does not follow the size: Raft's packets and probes. */
   private static final double FIXED_SHARE = 0.1;
 
-  /** A run ends early once this many seconds of load wait, which is slow to simulate. */
-  private static final double HOPELESS_SECONDS = 1.5;
+  /** A broker's, with its load at full size. See journal/simulated-cpu.md for the fit. */
+  private static final CpuCosts COSTS = new CpuCosts(1_300, 13_000, 33, 2 * MILLISECOND);
 
   /** What is counted in the nodes' logs. */
   private static final Map<String, String> EVENTS =
@@ -67,13 +69,16 @@ final class Crowd {
     for (SimNode node : cluster.nodes()) {
       node.machine().disk().onDurable(_ -> {});
       node.machine().disk().syncTime((long) (options.syncMillis * MILLISECOND));
-      brokerPorts.add(budgets.add(node.machine(), brokerPackets, drawStolen(0.3)));
+      brokerPorts.add(budgets.add(node.machine(), brokerPackets, drawStolen(options.mostStolen)));
     }
     List<Machine> machines = new ArrayList<>();
     for (int index = 0; index < CrowdOptions.LOAD_MACHINES; index++) {
       machines.add(cluster.client("10.0.0." + index));
       loadPorts.add(
-          budgets.add(machines.getLast(), options.loadPackets * options.size, drawStolen(0.16)));
+          budgets.add(
+              machines.getLast(),
+              options.loadPackets * options.size,
+              drawStolen(Math.min(0.16, options.mostStolen))));
     }
     clients = new CrowdClients(cluster, machines, options);
     Arrays.setAll(keyShares, key -> StrictMath.pow(options.topRank + key * 30.0, -0.8));
@@ -83,15 +88,27 @@ final class Crowd {
     world.runFor(6 * SECOND);
   }
 
-  /** As measured: a median of 4%, and one machine in ten over 12%. */
+  /** A smaller run has fewer frames, so each costs more. Its loop takes the machine's stalls. */
+  private void chargeCpu() {
+    for (int index = 0; index < CrowdOptions.BROKERS; index++) {
+      Machine machine = cluster.nodes().get(index).machine();
+      machine.chargeCpu(COSTS.times(options.cpu * CrowdOptions.FULL_SIZE / options.size));
+      brokerPorts.get(index).loop = machine;
+    }
+  }
+
+  /** As measured: one machine in ten loses three times what the median does. */
   private double drawStolen(double most) {
-    return Math.min(most, 0.04 * StrictMath.exp(0.85 * dice.nextGaussian()));
+    return Math.min(most, options.medianStolen * StrictMath.exp(0.85 * dice.nextGaussian()));
   }
 
   /** Returns its seconds, and shows each as it ends. */
   List<Second> run(Consumer<Second> progress) {
     began = world.now();
     world.watch(this::onLine);
+    if (options.cpu > 0) {
+      chargeCpu();
+    }
     world.after(options.faultSecond * SECOND, this::strike);
     world.after((options.faultSecond + options.killAfter) * SECOND, this::cutPower);
     offer();
@@ -99,7 +116,7 @@ final class Crowd {
       addOtherTraffic();
     }
     double hopeless =
-        options.rate() * (HOPELESS_SECONDS + (options.surge - 1) * options.surgeSeconds);
+        options.rate() * (options.hopelessSeconds + (options.surge - 1) * options.surgeSeconds);
     List<Second> seconds = new ArrayList<>();
     do {
       seconds.add(runSecond(seconds.size() + 1));
@@ -193,6 +210,8 @@ final class Crowd {
     clients.acks.clear();
     clients.deliveries.clear();
     kinds.relayed.clear();
+    Map<Machine, Long> busy = new IdentityHashMap<>();
+    cluster.nodes().forEach(it -> busy.put(it.machine(), it.machine().busyNanos()));
     world.runFor(SECOND);
     Map<String, Long> counts = totals();
     counts.replaceAll((name, count) -> count - before.getOrDefault(name, 0L));
@@ -211,7 +230,8 @@ final class Crowd {
         Spread.of(up.stream().mapToLong(it -> kinds.relayed.getOrDefault(it, 0L))),
         kinds.relayed.getOrDefault(victim, 0L),
         queues(brokerPorts),
-        queues(loadPorts));
+        queues(loadPorts),
+        Spread.of(up.stream().mapToLong(it -> 100 * (it.busyNanos() - busy.get(it)) / SECOND)));
   }
 
   private Spread queues(List<Port> ports) {

@@ -14,6 +14,10 @@ enum CrowdCase {
   HARD_CASES(
       "--sales=3 --sale-rate=15000 --lane-rate=6000 --sleepers=0.6 --wake-at=6 --kill=10"
           + " --kill-after=6 --districts=4 --seconds=17"),
+  SLOW_MACHINES(
+      HARD_CASES.options.replace("--seconds=17", "--seconds=22")
+          + " --cpu=1 --median-stolen=0.1 --most-stolen=0.55 --hopeless-seconds=4"
+          + " --broker-packets=25000 --load-packets=80000"),
   UNEQUAL_MACHINES("--latency-ms=0.5 --sync-ms=2 --wander-ms=2.5 --seconds=12"),
   FULL_LOAD("--size=3 --lanes=200 --stall-ms=9 --latency-ms=2.8 --other-exchanges=0 --seconds=5"),
   CALM("--seconds=6");

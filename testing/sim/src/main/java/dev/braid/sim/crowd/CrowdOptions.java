@@ -9,6 +9,9 @@ final class CrowdOptions {
   static final int ZONES = 3;
   static final int LOAD_MACHINES = 5;
 
+  /** The size at which each broker has its load at full size. */
+  static final int FULL_SIZE = 3;
+
   /** The node that a fault strikes. */
   static final int VICTIM = 17;
 
@@ -46,6 +49,19 @@ final class CrowdOptions {
 
   @Option(names = "--stall-ms", description = "The mean stall of a machine whose time is stolen.")
   double stallMillis = 4;
+
+  @Option(
+      names = "--median-stolen",
+      description = "The share of its time that the median machine loses in such stalls.")
+  double medianStolen = 0.04;
+
+  @Option(names = "--most-stolen", description = "The most that a broker loses.")
+  double mostStolen = 0.3;
+
+  @Option(
+      names = "--cpu",
+      description = "Charges brokers' loops this many times the measured costs, and stalls them.")
+  double cpu;
 
   @Option(
       names = "--other-exchanges",
@@ -111,6 +127,11 @@ final class CrowdOptions {
   @Option(names = "--surge-seconds", description = "How long a surge lasts.")
   int surgeSeconds = 10;
 
+  @Option(
+      names = "--hopeless-seconds",
+      description = "The run ends once so many seconds of load wait, which is slow to simulate.")
+  double hopelessSeconds = 1.5;
+
   double rate() {
     return 50_000 * size;
   }
@@ -137,7 +158,8 @@ final class CrowdOptions {
         && Math.min(lanes, Math.min(districts, topRank)) > 0
         && Math.min(Math.min(brokerPackets, loadPackets), Math.min(cold, slow)) > 0
         && Math.min(stallMillis, Math.min(sales, laneRate)) > 0
-        && Math.max(loss, Math.max(stolen, sleepers)) < 1
+        && Math.max(Math.max(loss, stolen), Math.max(mostStolen, sleepers)) < 1
+        && Math.min(cpu, Math.min(medianStolen, mostStolen)) >= 0
         && Math.min(sleepers, killAfter) >= 0
         && surge >= 1;
   }

@@ -19,9 +19,9 @@ record CrowdReport(PrintWriter out) {
     out.println(
         """
                                       |   acknowledged   deliv. | packets | connections |\
-           relayed requests  | broker queue|  load queue |
+           relayed requests  | broker queue|  load queue |   loop, %   |
           s   saved unanswered unread |  p50   p99   max    p99 | a save  | median most |\
-         median  most node17 | median most | median most | sheds seals elections\
+         median  most node17 | median most | median most | median most | sheds seals elections\
         """);
   }
 
@@ -29,7 +29,7 @@ record CrowdReport(PrintWriter out) {
     out.printf(
         Locale.ROOT,
         "%3d %7d %10d %6d | %4d %5d %5d %6d | %7.2f | %5d %5d | %6d %5d %6d | %5d %5d | %5d %5d |"
-            + " %5d %5d %5d%n",
+            + " %5d %5d | %5d %5d %5d%n",
         second.number(),
         second.count("saved"),
         second.unanswered(),
@@ -48,6 +48,8 @@ record CrowdReport(PrintWriter out) {
         second.brokerQueueMillis().most(),
         second.loadQueueMillis().median(),
         second.loadQueueMillis().most(),
+        second.loopPercent().median(),
+        second.loopPercent().most(),
         second.count("sheds"),
         second.count("seals"),
         second.count("elections"));

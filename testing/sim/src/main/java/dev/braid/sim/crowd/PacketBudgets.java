@@ -26,6 +26,9 @@ final class PacketBudgets implements SimNetwork.Tap {
 
   /** One machine's two queues. */
   static final class Port {
+    /** Null unless its loop is stalled with its packets. */
+    Machine loop;
+
     double packetsPerSecond;
     double stolen;
     long meanStallNanos;
@@ -195,6 +198,9 @@ final class PacketBudgets implements SimNetwork.Tap {
         long stall = (long) (-port.meanStallNanos * StrictMath.log(1 - dice.nextDouble()));
         port.inFreeAt = Math.max(port.inFreeAt, now) + stall;
         port.outFreeAt = Math.max(port.outFreeAt, now) + stall;
+        if (port.loop != null) {
+          port.loop.stall(stall);
+        }
       }
     }
     world.after(MILLISECOND, this::tick);

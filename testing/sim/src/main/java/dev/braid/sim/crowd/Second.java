@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
  * @param number from 1
  * @param longestMillis the longest wait of a write, answered in this second or still waiting
  * @param relayed the requests that each running broker was asked to relay
+ * @param loopPercent the work and stalls that each running broker's loop was charged
  */
 record Second(
     int number,
@@ -23,7 +24,8 @@ record Second(
     Spread relayed,
     long relayedByVictim,
     Spread brokerQueueMillis,
-    Spread loadQueueMillis) {
+    Spread loadQueueMillis,
+    Spread loopPercent) {
 
   /** A figure of each of several machines. */
   record Spread(long median, long most) {
