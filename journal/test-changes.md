@@ -6,6 +6,12 @@ who did not write the change check it.
 **How.** We read every line removed or altered, in any commit, in `system-tests`, `sim`, `log-tests`, `audit` and the bench's
 checker and chaos run. Pure additions, renames and formatting are not listed.
 
+## Fixed partitions (not yet checked by someone else)
+
+| Checker | Change | Why |
+| --- | --- | --- |
+| The simulator's `Lineage.onView` | For a partitioned copy, the lanes' places must cover the topic, and not their ranges. Every other topic is checked as before | Each partition has the range of every position. `PartitionsTest` checks that each sub-key is in one |
+
 ## Round three, fourth stage: the seeds' excuses
 
 Each planted violation is in `WriteProbesTest` or `KnownStopsTest`, beside the case that is rightly excused. Each was seen to go uncaught with the wider rule put back.

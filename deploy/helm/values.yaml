@@ -24,6 +24,9 @@ access: |
 grpc: false
 kafka: false
 
+# Pods that write every partitioned copy (docs/partitions.md). Set 2 or more before you create one.
+copiers: 0
+
 # Any others of `braid server --help`, such as {replace-after-millis: "120000"}.
 settings: {}
 javaOpts: ""

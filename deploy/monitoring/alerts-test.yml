@@ -33,6 +33,7 @@ tests:
       - {series: 'braid_group_lag_seconds{job="braid", topic="t", group="archive-0123abcd"}', values: 1x60 6x30}
       - {series: 'braid_group_lag_seconds{job="braid", topic="t.archive-0123abcd", group="archive-0123abcd"}', values: 1x60 6x30}
       - {series: 'braid_group_lag_seconds{job="braid", topic="t", group="mirror-0123abcd"}', values: 1x60 12x30}
+      - {series: 'braid_group_lag_seconds{job="braid", topic="t", group=".partitions"}', values: 1x60 12x30}
       - {series: 'braid_group_lag_seconds{job="braid", topic="t", group="g"}', values: 0x60 0+60x30}
       - {series: 'braid_group_lag_limit_ratio{job="braid", topic="t", group="g"}', values: 0x60 0.6x30}
       - {series: 'braid_group_overtaken{job="braid", topic="t", group="g"}', values: 0x60 1x30}
@@ -68,6 +69,7 @@ tests:
           - {value: 1, labels: '{alertname="BraidGroupLagging"}'}
           - {value: 1, labels: '{alertname="BraidArchiveBehind"}'}
           - {value: 1, labels: '{alertname="BraidMirrorBehind"}'}
+          - {value: 1, labels: '{alertname="BraidPartitionsBehind"}'}
           - {value: 1, labels: '{alertname="BraidGroupNearLimit"}'}
           - {value: 1, labels: '{alertname="BraidGroupOvertaken"}'}
           - {value: 1, labels: '{alertname="BraidGroupHeldByParent"}'}

@@ -138,6 +138,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The standby of {{ $labels.topic }} is over 10 s behind."}
 
+      - alert: BraidPartitionsBehind
+        expr: max by (job, topic) (braid_group_lag_seconds{group=".partitions"}) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The partitioned copy of {{ $labels.topic }} is over 10 s behind."}
+
       - alert: BraidGroupNearLimit
         expr: max by (job, topic, group) (braid_group_lag_limit_ratio) > 0.5
         for: 1m

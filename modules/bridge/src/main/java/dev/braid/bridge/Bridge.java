@@ -7,6 +7,7 @@ import dev.braid.client.WorkerOptions;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Partitioner;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ public final class Bridge implements AutoCloseable {
       GroupSettings start,
       KafkaSettings kafka,
       String kafkaTopic,
+      Partitioner by,
       Duration timeout) {}
 
   private final Destination destination;
@@ -47,7 +49,7 @@ public final class Bridge implements AutoCloseable {
   private final CompletableFuture<Void> replaced = new CompletableFuture<>();
 
   private Bridge(Braid braid, Options options, KafkaTopic topic) {
-    this.destination = Destination.of(topic, groupsOf(braid, options.topic()));
+    this.destination = Destination.of(topic, options.by(), groupsOf(braid, options.topic()));
     this.producer = new KafkaProducer<>(options.kafka().values());
     WorkerOptions working =
         WorkerOptions.DEFAULT

@@ -4,49 +4,64 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.Partitioner;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Headers;
-import org.apache.kafka.common.utils.Utils;
 
 /**
  * Where each message goes in Kafka, and the group that sends it there.
  *
  * <p>The group's name holds what its members must agree on: the topic's ID, so that they never
- * divide the messages between two topics; and a count of partitions, so that no sub-key moves when
- * more are added.
+ * divide the messages between two topics; and a count of partitions, with the partitioner, so that
+ * no sub-key moves when more are added.
  */
-record Destination(String topic, String topicId, int partitions, String group) {
+record Destination(String topic, String topicId, int partitions, Partitioner by, String group) {
   /** Of the topic's name, in the group's. */
   private static final int NAME_CHARACTERS = 100;
+
+  /** Ends the name of a group that partitions by the key alone. */
+  private static final String BY_KEY = "-by-key";
 
   /**
    * Continues one of these groups, if any copies to that topic. They must have been listed after
    * the topic was described.
    *
-   * @throws IllegalStateException if the bridges of a deleted topic may have written to this one
+   * @throws IllegalStateException if the bridges of a deleted topic may have written to this one,
+   *     or this one's bridges have the other partitioner
    */
-  static Destination of(KafkaTopic topic, List<String> groups) {
+  static Destination of(KafkaTopic topic, Partitioner by, List<String> groups) {
     String name = topic.name().substring(0, Math.min(NAME_CHARACTERS, topic.name().length()));
     String prefix = "bridge." + name + "." + topic.id() + ".";
     if (topic.hasBeenWritten() && groups.stream().noneMatch(it -> it.startsWith(prefix))) {
       requireNoNamesake(name, groups);
     }
-    int partitions =
+    List<String> endings =
         groups.stream()
             .filter(group -> group.startsWith(prefix))
             .map(group -> group.substring(prefix.length()))
-            .filter(count -> count.matches("[1-9][0-9]{0,8}"))
+            .filter(ending -> ending.matches("[1-9][0-9]{0,8}(" + BY_KEY + ")?"))
+            .toList();
+    boolean byKey = by == Partitioner.KEY;
+    if (endings.stream().anyMatch(it -> it.endsWith(BY_KEY) != byKey)) {
+      throw new IllegalStateException(
+          "Kafka's topic %s is bridged with --by %s, and a sub-key that moved would lose its order"
+              .formatted(topic.name(), byKey ? "sub-key" : "key"));
+    }
+    int partitions =
+        endings.stream()
+            .map(it -> it.replace(BY_KEY, ""))
             .mapToInt(Integer::parseInt)
             .min()
             .orElse(topic.partitions());
-    return new Destination(topic.name(), topic.id(), partitions, prefix + partitions);
+    return new Destination(
+        topic.name(), topic.id(), partitions, by, prefix + partitions + (byKey ? BY_KEY : ""));
   }
 
   private static void requireNoNamesake(String topic, List<String> groups) {
     for (String group : groups) {
-      if (group.matches(Pattern.quote("bridge." + topic) + "\\.[^.]+\\.[0-9]+")) {
+      if (group.matches(Pattern.quote("bridge." + topic) + "\\.[^.]+\\.[0-9]+(" + BY_KEY + ")?")) {
         throw new IllegalStateException(
             ("Kafka's topic %s has records that group %s may have copied, and older ones would"
                  + " follow them. Make that topic again, or delete that group if it wrote none of"
@@ -58,8 +73,8 @@ record Destination(String topic, String topicId, int partitions, String group) {
 
   ProducerRecord<byte[], byte[]> recordOf(Delivery delivery) {
     Message message = delivery.message();
-    byte[] key = keyOf(message).getBytes(UTF_8);
-    int partition = Utils.toPositive(Utils.murmur2(key)) % partitions;
+    byte[] key = by.keyOf(message);
+    int partition = Partitioner.partitionOf(key, partitions);
     var record =
         new ProducerRecord<>(topic, partition, delivery.timeMillis(), key, message.value());
     Headers headers = record.headers();
@@ -71,11 +86,5 @@ record Destination(String topic, String topicId, int partitions, String group) {
     headers.add("braid-destination", topicId.getBytes(UTF_8));
     headers.add("braid-id", delivery.id().toString().getBytes(UTF_8));
     return record;
-  }
-
-  /** No two sub-keys share one. With the key alone, a sale would fill one partition. */
-  private static String keyOf(Message message) {
-    String key = message.key().replace("%", "%25").replace("/", "%2F");
-    return message.subKey().isEmpty() ? key : key + "/" + message.subKey();
   }
 }

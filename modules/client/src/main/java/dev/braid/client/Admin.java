@@ -10,6 +10,7 @@ import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.Partitioner;
 import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.Range;
@@ -56,6 +57,13 @@ public interface Admin extends AutoCloseable {
   boolean foundCluster(int nodes);
 
   void createTopic(String topic, int lanes, TopicSettings settings);
+
+  /**
+   * Creates a topic's partitioned copy, named {@code TOPIC.partitions}. From then on the topic
+   * keeps whatever {@code braid partitions run} has yet to copy. It needs the cluster to be in
+   * format 6.
+   */
+  void createPartitions(String topic, int partitions, Partitioner by);
 
   /** Changes the given settings, and leaves the others as they are. */
   void alterTopic(String topic, TopicChanges changes);

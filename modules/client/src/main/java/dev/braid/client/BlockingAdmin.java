@@ -15,6 +15,7 @@ import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Partitioner;
 import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.RetentionHold;
@@ -127,6 +128,11 @@ final class BlockingAdmin implements Admin {
   @Override
   public void alterTopic(String topic, TopicChanges changes) {
     call(new Operation.AlterTopic(topic, changes), Result.Done.class);
+  }
+
+  @Override
+  public void createPartitions(String topic, int partitions, Partitioner by) {
+    call(new Operation.CreatePartitions(topic, partitions, by), Result.Done.class);
   }
 
   @Override

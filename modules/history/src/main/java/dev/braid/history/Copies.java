@@ -9,7 +9,6 @@ import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
-import dev.braid.protocol.model.TopicRole;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -108,7 +107,7 @@ public final class Copies {
   }
 
   private boolean isStillCopying() {
-    return topic.role() == TopicRole.STANDBY || topic.isBeingRestored();
+    return topic.role().takesCopies() || topic.isBeingRestored();
   }
 
   /** Its copies are of the topic's own messages. Neither the topic nor a seal began it. */

@@ -3,6 +3,7 @@ package dev.braid.history;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Partitioning;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -14,7 +15,9 @@ import java.util.stream.Stream;
 /** What a group of copiers makes. Its name says which, and has that copy's ID. */
 public enum CopyKind {
   ARCHIVE,
-  MIRROR;
+  MIRROR,
+  /** Its group has one name, {@link Partitioning#COPIERS}, which no other can have. */
+  PARTITIONS;
 
   /** Begins the name of a mirror's copier. */
   public static final String MIRRORS_COPIER = "braid mirror, process ";
@@ -28,6 +31,9 @@ public enum CopyKind {
    * that is just like a mirror's: see {@link #withMirrorsCopiers}.
    */
   public static Optional<CopyKind> of(GroupInfo group, ClusterView view) {
+    if (group.name().equals(Partitioning.COPIERS)) {
+      return Optional.of(PARTITIONS);
+    }
     return of(group.name())
         .filter(_ -> !group.settings().strict() && group.deadLetters().isEmpty())
         .filter(
@@ -60,7 +66,9 @@ public enum CopyKind {
 
   /** What a group of this name may make. */
   public static Optional<CopyKind> of(String group) {
-    return Stream.of(values()).filter(it -> group.matches(it + "-[0-9a-f]{8}")).findAny();
+    return group.equals(Partitioning.COPIERS)
+        ? Optional.of(PARTITIONS)
+        : Stream.of(ARCHIVE, MIRROR).filter(it -> group.matches(it + "-[0-9a-f]{8}")).findAny();
   }
 
   public String groupOf(int id) {

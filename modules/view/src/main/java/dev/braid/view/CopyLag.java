@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * How far behind one of a topic's archives or mirrors is.
+ * How far behind one of a topic's archives, mirrors or partitioned copies is.
  *
  * @param lagSeconds the age of the oldest message that is not copied; plus, for an archive, that of
  *     the oldest upload that is in no manifest
@@ -26,7 +26,7 @@ public record CopyLag(
                 of(
                     now,
                     it,
-                    kind == CopyKind.MIRROR
+                    kind != CopyKind.ARCHIVE
                         ? List.of(topic.name())
                         : List.of(topic.name(), new ArchiveNames(topic.ownName(), it).receipts())))
         .toList();

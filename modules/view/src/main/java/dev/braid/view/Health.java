@@ -8,6 +8,7 @@ import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.Role;
+import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -232,8 +233,11 @@ public record Health(
                 notes.add(
                     "Retention has overtaken group "
                         + group.name()
-                        + ", which is stopped until it is sought."));
+                        + (group.name().equals(Partitioning.COPIERS)
+                            ? ", so its partitioned copy must be deleted and made again."
+                            : ", which is stopped until it is sought.")));
     notes.addAll(StuckNotes.of(now));
+    notes.addAll(PartitionNotes.of(now));
     return notes;
   }
 }

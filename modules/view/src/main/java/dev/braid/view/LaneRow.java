@@ -2,6 +2,7 @@ package dev.braid.view;
 
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport.OfLane;
+import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
@@ -33,9 +34,11 @@ public record LaneRow(
         lane.id(),
         topic.name(),
         lane.epoch(),
-        "%016x".formatted(lane.range().start()),
-        "%016x".formatted(lane.range().end()),
-        share(lane.range()),
+        "%016x".formatted(lane.place().start()),
+        "%016x".formatted(lane.place().end()),
+        topic.partitioning().isPresent()
+            ? "partition " + Partitioning.indexOf(lane, topic.startingLanes())
+            : share(lane.range()),
         lane.parents(),
         now.leaderOf(lane.log()),
         activity.map(it -> it.endOffset() - it.startOffset()).orElse(null),

@@ -55,13 +55,24 @@ public final class Mirror {
     Tracker tracker = new Tracker(pairing);
     Copier copier =
         from.copier(pairing.source().name(), pairing.copiers().name(), COPIER, sinkOf(pairing));
+    runUntil(
+        stop,
+        copier,
+        ROUND_MILLIS,
+        () ->
+            copier.rename(
+                COPIER.name() + track(tracker).map(it -> CopyKind.GROUPS_STUCK + it).orElse("")));
+  }
+
+  /** Makes rounds beside a copier, which ends with them. */
+  static void runUntil(
+      CompletableFuture<Void> stop, Copier copier, long pauseMillis, Runnable round) {
     try {
       CompletableFuture<?> ended = CompletableFuture.anyOf(stop, copier.stopped());
       while (!ended.isDone()) {
-        copier.rename(
-            COPIER.name() + track(tracker).map(it -> CopyKind.GROUPS_STUCK + it).orElse(""));
+        round.run();
         var pause =
-            new CompletableFuture<>().completeOnTimeout(null, ROUND_MILLIS, TimeUnit.MILLISECONDS);
+            new CompletableFuture<>().completeOnTimeout(null, pauseMillis, TimeUnit.MILLISECONDS);
         CompletableFuture.anyOf(ended, pause).join();
       }
       ended.join();

@@ -3,18 +3,14 @@ package dev.braid.archive.mirror;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.CopyKind;
-import dev.braid.history.LiveLanes;
-import dev.braid.history.Query;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Identities;
-import dev.braid.protocol.model.SlicePages;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.wire.Problem;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -59,6 +55,9 @@ record Pairing(SiteTopic source, SiteTopic standby, GroupInfo copiers) {
     if (source.groups().stream().anyMatch(it -> it.hasDeadLettersIn(topic.id()))) {
       throw new IllegalArgumentException(
           name + " holds dead letters, which need no mirror: mirror their group's topic");
+    } else if (topic.partitioning().isPresent()) {
+      throw new IllegalArgumentException(
+          name + " is a partitioned copy: mirror its source, and partition that after a switch");
     }
     return topic;
   }
@@ -71,16 +70,7 @@ record Pairing(SiteTopic source, SiteTopic standby, GroupInfo copiers) {
     SiteTopic source = new SiteTopic(from, view, mirrorable(view, name));
     Expired.requireNoneOwed(source);
     GroupInfo group = source.group(groupOf(standby)).orElseThrow();
-    new StandbyWriter(standby)
-        .copy(
-            new LiveLanes(from, name, Query.ALL)
-                .parentsFirst().stream()
-                    .filter(it -> it.extent().start() > 0)
-                    .map(
-                        it ->
-                            new SlicePages(
-                                0, it.id(), it.lane().range(), 0, it.extent().start(), List.of()))
-                    .toList());
+    new StandbyWriter(standby).passExpired(from, name);
     standby.admin().setRole(standby.topic(), TopicRole.STANDBY, hash(view, group.id()));
   }
 

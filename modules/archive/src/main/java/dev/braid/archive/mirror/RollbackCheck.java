@@ -30,9 +30,19 @@ final class RollbackCheck {
   /** A fingerprint of this lane, which no topic has, says that a rollback has been found. */
   private static final long FOUND = 0;
 
+  /** A log of either topic has lost what it had committed, so no copier may go on. */
+  static final class GoneBack extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    GoneBack(String message) {
+      super(message);
+    }
+  }
+
   private final SiteTopic original;
   private final Admin source;
   private final StandbyWriter writer;
+  private final boolean isPartitioned;
   private Tails tails = new Tails();
 
   /** The standby's watermarks of both kinds, as they were when each lane last resumed. */
@@ -42,9 +52,14 @@ final class RollbackCheck {
   private long copiedAt = System.nanoTime();
 
   RollbackCheck(Pairing pairing) {
-    this.original = pairing.source();
-    this.source = pairing.source().admin();
-    this.writer = new StandbyWriter(pairing.standby());
+    this(pairing.source(), pairing.standby());
+  }
+
+  RollbackCheck(SiteTopic original, SiteTopic copy) {
+    this.original = original;
+    this.source = original.admin();
+    this.writer = new StandbyWriter(copy);
+    this.isPartitioned = copy.topic().partitioning().isPresent();
   }
 
   /** Throws if a rollback has been found, or a lane is shorter than its earlier copy. */
@@ -68,7 +83,7 @@ final class RollbackCheck {
     List<Span> lacking = copies.copied().ahead(committed);
     if (!lacking.isEmpty()) {
       throw copies.silent().isEmpty()
-          ? new IllegalStateException(
+          ? new GoneBack(
               "the standby has gone back, and lacks " + lacking.getFirst() + ": replace it")
           : new BraidException(
               new Problem(Problem.Code.UNAVAILABLE, "a log of the standby does not answer"));
@@ -110,7 +125,9 @@ final class RollbackCheck {
           Survey.of(now).passedBy(batch.getFirst().group()).stream()
               .filter(it -> ranges.stream().anyMatch(it.range()::overlaps))
               .toList();
-      requireCopied(committed, writer.surveyAnew(ranges));
+      Survey copies = writer.surveyAnew(ranges);
+      (isPartitioned ? copies.ofEachLog() : Stream.of(copies))
+          .forEach(it -> requireCopied(committed, it));
     }
     return permit;
   }
@@ -180,7 +197,7 @@ final class RollbackCheck {
   }
 
   private static IllegalStateException failure() {
-    return new IllegalStateException(
+    return new GoneBack(
         "the source has gone back, and lost messages that the standby has."
             + " Read those there, and then replace the standby");
   }

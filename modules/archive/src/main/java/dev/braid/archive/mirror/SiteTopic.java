@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -23,6 +24,8 @@ import java.util.stream.Gatherers;
  */
 record SiteTopic(Admin admin, ClusterView view, TopicInfo topic, Set<Integer> lookalikes) {
   static final int CONCURRENT_LOGS = 64;
+  private static final int CONCURRENT_CALLS = 16;
+  private static final int LANES_PER_CALL = 100;
 
   SiteTopic(Admin admin, ClusterView view, TopicInfo topic) {
     this(admin, view, topic, Set.of());
@@ -75,6 +78,21 @@ record SiteTopic(Admin admin, ClusterView view, TopicInfo topic, Set<Integer> lo
   /** To a standby, in one log. */
   void write(List<StandbyWrite> writes) {
     admin.writeStandby(view, writes.getFirst().lane(), name(), writes);
+  }
+
+  /** The same, in any logs. */
+  void writeAll(List<StandbyWrite> writes) {
+    var _ =
+        writes.stream().collect(Collectors.groupingBy(it -> Ids.logOf(it.lane()))).values().stream()
+            .flatMap(it -> it.stream().gather(Gatherers.windowFixed(LANES_PER_CALL)))
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_CALLS,
+                    some -> {
+                      write(some);
+                      return some;
+                    }))
+            .toList();
   }
 
   String name() {

@@ -1,7 +1,10 @@
 package dev.braid.archive.mirror;
 
 import dev.braid.archive.restore.Calls;
+import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
+import dev.braid.history.LiveLanes;
+import dev.braid.history.Query;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.ClusterView;
@@ -10,6 +13,8 @@ import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Partitioner;
+import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.SlicePages;
@@ -17,13 +22,16 @@ import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -70,6 +78,19 @@ final class StandbyWriter {
     }
   }
 
+  /** Marks as copied what the source has dropped. Its copiers' group must hold retention. */
+  void passExpired(Admin source, String topic) {
+    copy(
+        new LiveLanes(source, topic, Query.ALL)
+            .parentsFirst().stream()
+                .filter(it -> it.extent().start() > 0)
+                .map(
+                    it ->
+                        new SlicePages(
+                            0, it.id(), it.lane().range(), 0, it.extent().start(), List.of()))
+                .toList());
+  }
+
   /** Returns once every log with a lane in one of these ranges has answered. */
   Survey survey(List<Range> ranges) {
     long began = System.nanoTime();
@@ -87,7 +108,8 @@ final class StandbyWriter {
       prepareRetry(
           began,
           new BraidException(
-              new Problem(Problem.Code.UNAVAILABLE, "a log of the standby does not answer")));
+              new Problem(
+                  Problem.Code.UNAVAILABLE, "a log of " + standby.name() + " does not answer")));
     }
   }
 
@@ -110,10 +132,17 @@ final class StandbyWriter {
 
   private Optional<BraidException> attempt(
       List<SlicePages> batch, UnaryOperator<List<StandbyWrite.Copy>> guard) {
+    List<LaneInfo> open = standby.view().openLanes(standby.topic().id());
     NavigableMap<Long, LaneInfo> lanes = new TreeMap<>();
-    standby.view().openLanes(standby.topic().id()).forEach(it -> lanes.put(it.range().start(), it));
+    open.forEach(it -> lanes.put(it.range().start(), it));
+    Optional<Partitioning> partitioning = standby.topic().partitioning();
     return batch.stream()
-        .flatMap(it -> divide(it, standby.name(), lanes).stream())
+        .map(
+            it ->
+                partitioning.isPresent()
+                    ? divide(it, partitioning.get().by(), open)
+                    : divide(it, standby.name(), lanes))
+        .flatMap(List::stream)
         .collect(Collectors.groupingBy(it -> Ids.logOf(it.lane())))
         .values()
         .stream()
@@ -137,10 +166,33 @@ final class StandbyWriter {
                 .floorEntry(Records.position(it.record(), 0, it.record().length))
                 .getValue()
                 .add(it));
+    return copiesOf(part, lanes, it -> items.get(it.range().start()));
+  }
+
+  /** Each log that has partitions gets a copy, for all of them, addressed to its first. */
+  static List<StandbyWrite.Copy> divide(
+      SlicePages part, Partitioner by, List<LaneInfo> partitions) {
+    Map<Integer, LaneInfo> firsts = new TreeMap<>();
+    Map<Integer, List<Page.Item>> byLog = new TreeMap<>();
+    List<List<Page.Item>> byPartition = new ArrayList<>(partitions.size());
+    for (LaneInfo lane : partitions) {
+      firsts.putIfAbsent(lane.log(), lane);
+      byPartition.add(byLog.computeIfAbsent(lane.log(), _ -> new ArrayList<>()));
+    }
+    part.forEach(
+        it ->
+            byPartition
+                .get(by.partitionOf(it.record(), 0, it.record().length, partitions.size()))
+                .add(it));
+    return copiesOf(part, firsts.values(), it -> byLog.get(it.log()));
+  }
+
+  private static List<StandbyWrite.Copy> copiesOf(
+      SlicePages part, Collection<LaneInfo> lanes, Function<LaneInfo, List<Page.Item>> itemsOf) {
     List<StandbyWrite.Copy> copies = new ArrayList<>();
     List<HistoryStamp> history = part.history();
     for (LaneInfo lane : lanes) {
-      List<Page.Item> rest = items.get(lane.range().start());
+      List<Page.Item> rest = itemsOf.apply(lane);
       for (long from = part.from(); from < part.to(); from = copies.getLast().to()) {
         List<Page.Item> some = Calls.fitting(rest, it -> it.record().length, Limits.LIST_ITEMS);
         List<HistoryStamp> rows = HistoryStamps.around(history, from, part.to());

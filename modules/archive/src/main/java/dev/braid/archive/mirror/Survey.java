@@ -111,6 +111,13 @@ record Survey(
         .toList();
   }
 
+  /** Of a partitioned copy, in which each log with lanes has watermarks for every position. */
+  Stream<Survey> ofEachLog() {
+    return answers.entrySet().stream()
+        .filter(it -> !it.getValue().lanes().isEmpty())
+        .map(it -> of(List.of(Map.entry(it.getKey(), Optional.of(it.getValue())))));
+  }
+
   /** Of a standby: how far it has each of its source's lanes. */
   Offsets copied() {
     Offsets offsets = new Offsets();

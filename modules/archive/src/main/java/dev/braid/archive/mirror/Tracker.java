@@ -1,22 +1,16 @@
 package dev.braid.archive.mirror;
 
-import dev.braid.archive.write.Fingerprint;
 import dev.braid.history.Span;
 import dev.braid.protocol.model.GroupInfo;
-import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneState;
-import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.StandbyWrite;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -24,11 +18,6 @@ import java.util.stream.Gatherers;
  * each commits is true whenever it arrives, and only raises a group's progress.
  */
 final class Tracker {
-  private static final Duration REMEMBER_RETIRED = Duration.ofHours(12);
-
-  /** A copier that takes longer over a batch gets another permit. */
-  private static final Duration REMEMBER_PERMITS = Duration.ofMinutes(10);
-
   /** A search is dear, so it waits until a group has stood still for so many rounds. */
   private static final int STILL_ROUNDS = 2;
 
@@ -36,14 +25,13 @@ final class Tracker {
   private static final int AGEING_ROUNDS = 10;
 
   private static final int CONCURRENT_CALLS = 16;
-  private static final int LANES_PER_CALL = 100;
 
   private final Samples samples = new Samples();
   private final OwedSearch search;
   private final Retained retained;
   private final GroupInfo copiers;
   private final Lookalikes lookalikes;
-  private final LongSupplier nanos;
+  private final SpentMarks spent;
   private SiteTopic source;
   private SiteTopic standby;
   private long rounds;
@@ -57,10 +45,6 @@ final class Tracker {
   /** So a switch does not repeat, with writes stopped, the searches that it made before. */
   private final Map<Placement.Doubt, Long> found = new ConcurrentHashMap<>();
 
-  private Map<Long, Long> retiredAt = Map.of();
-
-  private Map<Permit, Long> permitsSeenAt = Map.of();
-
   Tracker(Pairing pairing) {
     this(pairing, System::nanoTime);
   }
@@ -70,7 +54,7 @@ final class Tracker {
   }
 
   Tracker(Pairing pairing, LongSupplier nanos, Runnable beforeSearchRead) {
-    this.nanos = nanos;
+    spent = new SpentMarks(nanos);
     copiers = pairing.copiers();
     lookalikes = new Lookalikes(copiers);
     source = pairing.source();
@@ -105,8 +89,7 @@ final class Tracker {
     boolean whole = Settings.follow(new Pairing(source, standby, copiers));
     // Moving one group lets retention drop messages, so every other must hold them first.
     List<LaneState> lanes = copies.lanes().values().stream().filter(this::hasEveryGroup).toList();
-    List<StandbyWrite> writes = new ArrayList<>(longRetired(copies, first));
-    commit(spentPermits(copies, !writes.isEmpty()));
+    List<StandbyWrite> writes = new ArrayList<>(spent.dropPermits(standby, copies, first));
     boolean ages = whole && !exactly && rounds++ % AGEING_ROUNDS == 0;
     List<Placement> placements = new ArrayList<>();
     for (GroupInfo group : source.groups()) {
@@ -120,10 +103,10 @@ final class Tracker {
       }
     }
     writes.addAll(settled(placements, exactly));
-    commit(writes);
+    standby.writeAll(writes);
     if (ages) {
       var held = lanes.stream().filter(it -> it.start() < it.end()).toList();
-      commit(retained.release(held, copies, first));
+      standby.writeAll(retained.release(held, copies, first));
     }
     return whole
         && copies.silent().isEmpty()
@@ -182,53 +165,5 @@ final class Tracker {
       found.put(doubt, search.firstOwed(doubt));
     }
     return found.get(doubt);
-  }
-
-  private void commit(List<StandbyWrite> writes) {
-    var _ =
-        writes.stream().collect(Collectors.groupingBy(it -> Ids.logOf(it.lane()))).values().stream()
-            .flatMap(it -> it.stream().gather(Gatherers.windowFixed(LANES_PER_CALL)))
-            .gather(
-                Gatherers.mapConcurrent(
-                    CONCURRENT_CALLS,
-                    some -> {
-                      standby.write(some);
-                      return some;
-                    }))
-            .toList();
-  }
-
-  private List<StandbyWrite> spentPermits(Survey copies, boolean all) {
-    long now = nanos.getAsLong();
-    permitsSeenAt =
-        Permit.allIn(copies)
-            .collect(Collectors.toMap(it -> it, it -> permitsSeenAt.getOrDefault(it, now)));
-    return permitsSeenAt.keySet().stream()
-        .filter(it -> all || now - permitsSeenAt.get(it) > REMEMBER_PERMITS.toNanos())
-        .<StandbyWrite>flatMap(
-            it ->
-                copies.answers().keySet().stream()
-                    .map(log -> new StandbyWrite.Retired(Ids.of(0, log), it.row())))
-        .toList();
-  }
-
-  private List<StandbyWrite> longRetired(Survey copies, Survey originals) {
-    List<StandbyWrite> writes = new ArrayList<>();
-    long now = nanos.getAsLong();
-    Map<Long, Long> since = new HashMap<>();
-    for (int log : copies.answers().keySet()) {
-      for (LogState.Copied copied : copies.answers().get(log).copied()) {
-        if (originals.isRetired(copied.source())) {
-          since.put(copied.source(), retiredAt.getOrDefault(copied.source(), now));
-          if (now - since.get(copied.source()) > REMEMBER_RETIRED.toNanos()
-              && copies.silent().isEmpty()) {
-            writes.add(new StandbyWrite.Retired(Ids.of(0, log), copied.source()));
-            writes.add(new StandbyWrite.Retired(Ids.of(0, log), Fingerprint.ROW + copied.source()));
-          }
-        }
-      }
-    }
-    retiredAt = since;
-    return writes;
   }
 }

@@ -48,6 +48,9 @@ final class Opening {
   static Opened open(Admin admin, Archive archive) {
     ClusterView view = admin.cluster();
     TopicInfo topic = topicOf(archive, admin, view);
+    if (topic.partitioning().isPresent()) {
+      throw new ArchiveException(topic.name() + " is a partitioned copy: archive its source");
+    }
     admin.inspect(view); // It throws without the right to see the groups' progress.
     Identity identity =
         archive.identify(new Identity(new SecureRandom().nextInt(), view.clusterId(), topic.id()));

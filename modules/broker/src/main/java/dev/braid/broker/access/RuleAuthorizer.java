@@ -7,6 +7,7 @@ import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.wire.AppendsReader;
@@ -329,6 +330,9 @@ final class RuleAuthorizer implements Authorizer {
           Operation.RaiseFormat _ ->
           need(Action.ADMINISTER, Rules.ALL);
       case Operation.CreateTopic it -> need(Action.ADMINISTER, it.topic());
+      case Operation.CreatePartitions it ->
+          need(Action.ADMINISTER, it.topic())
+              .or(() -> need(Action.ADMINISTER, it.topic() + Partitioning.SUFFIX));
       case Operation.AlterTopic it -> need(Action.ADMINISTER, it.topic());
       case Operation.DeleteTopic it -> need(Action.ADMINISTER, it.topic());
       case Operation.SeekGroup it -> need(Action.ADMINISTER, it.topic());

@@ -24,7 +24,7 @@ public final class Lineage {
   private final Map<Long, LaneInfo> lanes = new LinkedHashMap<>();
   private final Map<Long, Seal> seals = new LinkedHashMap<>();
 
-  /** By topic, then by the start of their ranges. */
+  /** By topic, then by the start of their places. */
   private final Map<Integer, TreeMap<Long, LaneInfo>> open = new TreeMap<>();
 
   /** How many lanes each topic has, sealed ones included. */
@@ -63,7 +63,7 @@ public final class Lineage {
     if (!seals.containsKey(lane.id())) {
       check(
           open.computeIfAbsent(lane.topic(), topic -> new TreeMap<>())
-                  .put(lane.range().start(), lane)
+                  .put(lane.place().start(), lane)
               == null,
           "open lanes do not overlap");
     }
@@ -73,7 +73,7 @@ public final class Lineage {
     for (long parent : seal.parents()) {
       LaneInfo lane = lanes.get(parent);
       seals.put(parent, seal);
-      open.get(lane.topic()).remove(lane.range().start());
+      open.get(lane.topic()).remove(lane.place().start());
     }
     seal.children().forEach(this::add);
   }
@@ -159,7 +159,7 @@ public final class Lineage {
    */
   public boolean precedes(LaneInfo lane) {
     return !open.containsKey(lane.topic())
-        || open.get(lane.topic()).floorEntry(lane.range().start()).getValue().epoch()
+        || open.get(lane.topic()).floorEntry(lane.place().start()).getValue().epoch()
             < lane.epoch();
   }
 

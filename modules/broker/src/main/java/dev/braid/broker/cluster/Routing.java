@@ -68,7 +68,7 @@ public final class Routing {
   public Routes toTopic(int topic) {
     List<Routes.ToLane> lanes =
         metadata.lineage().openLanes(topic).stream()
-            .map(lane -> new Routes.ToLane(lane.id(), lane.epoch(), lane.range()))
+            .map(lane -> new Routes.ToLane(lane.id(), lane.epoch(), lane.place()))
             .toList();
     return new Routes(lanes, metadata.logs().stream().map(Routing::toLog).toList(), toAllNodes());
   }

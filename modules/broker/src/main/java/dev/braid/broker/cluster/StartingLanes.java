@@ -44,7 +44,8 @@ public record StartingLanes(long lastNumber, List<Run> runs) {
         Range range = Range.ofStartingLane(lanes.size(), topic.startingLanes());
         long id = Ids.of(lastNumber + 2L * (lanes.size() + 1), log);
         var origin = new LaneInfo.Origin(range, log, 0, 0);
-        lanes.add(new LaneInfo(id, topic.id(), range, 0, List.of(), origin));
+        Range owned = topic.partitioning().isPresent() ? Range.ALL : range;
+        lanes.add(new LaneInfo(id, topic.id(), owned, 0, List.of(), origin));
       }
     }
     check(lanes.size() == topic.startingLanes(), "a topic's runs cover its starting lanes");

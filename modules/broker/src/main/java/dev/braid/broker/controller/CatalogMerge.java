@@ -92,14 +92,7 @@ final class CatalogMerge {
   private TopicInfo withFreeName(TopicInfo it) {
     return topics.values().stream().noneMatch(other -> other.name().equals(it.name()))
         ? it
-        : new TopicInfo(
-            it.id(),
-            it.name() + "." + it.id(),
-            it.startingLanes(),
-            it.settings(),
-            it.createdMillis(),
-            it.owner(),
-            false);
+        : it.withName(it.name() + "." + it.id());
   }
 
   /** It is above every version, generation and departure of either side. */

@@ -1,5 +1,6 @@
 package dev.braid.broker.controller;
 
+import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
@@ -103,12 +104,15 @@ final class CommandOrder {
 
   /** These destroy nothing, and many workers may send one at once. */
   private static boolean onlyCreates(Operation operation) {
-    return operation instanceof Operation.CreateTopic || operation instanceof Operation.EnsureGroup;
+    return operation instanceof Operation.CreateTopic
+        || operation instanceof Operation.CreatePartitions
+        || operation instanceof Operation.EnsureGroup;
   }
 
   private static String subjectOf(Operation operation) {
     return switch (operation) {
       case Operation.CreateTopic it -> "topic " + it.topic();
+      case Operation.CreatePartitions it -> "topic " + it.topic() + Partitioning.SUFFIX;
       case Operation.AlterTopic it -> "topic " + it.topic();
       case Operation.DeleteTopic it -> "topic " + it.topic();
       case Operation.EnsureGroup it -> "topic " + it.topic();

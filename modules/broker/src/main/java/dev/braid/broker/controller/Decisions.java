@@ -75,9 +75,14 @@ final class Decisions {
   }
 
   Decision decide(Operation operation) {
+    return PartitionDecisions.objectionTo(metadata, operation).orElseGet(() -> allow(operation));
+  }
+
+  private Decision allow(Operation operation) {
     return switch (operation) {
       case Operation.DescribeCluster _ -> Decision.of();
       case Operation.CreateTopic create -> createTopic(create);
+      case Operation.CreatePartitions it -> withTopic(it.topic(), topic -> partition(topic, it));
       case Operation.AlterTopic alter -> withTopic(alter.topic(), topic -> alter(topic, alter));
       case Operation.DeleteTopic delete -> withTopic(delete.topic(), this::deleteTopic);
       case Operation.EnsureGroup ensure ->
@@ -181,6 +186,11 @@ final class Decisions {
             startingLanes(create.lanes(), homes)));
   }
 
+  private Decision partition(TopicInfo source, Operation.CreatePartitions create) {
+    return objectionToAnotherGroup(source)
+        .orElseGet(() -> PartitionDecisions.create(metadata, source, create, this::createTopic));
+  }
+
   /** Each goes to the log that is home to the fewest so far. */
   private StartingLanes startingLanes(int count, Map<Integer, Integer> homes) {
     List<Integer> logs = new ArrayList<>();
@@ -197,15 +207,7 @@ final class Decisions {
   }
 
   private static Decision alter(TopicInfo topic, Operation.AlterTopic alter) {
-    TopicInfo altered =
-        new TopicInfo(
-            topic.id(),
-            topic.name(),
-            topic.startingLanes(),
-            alter.changes().applyTo(topic.settings()),
-            topic.createdMillis(),
-            topic.owner(),
-            false);
+    TopicInfo altered = topic.withSettings(alter.changes().applyTo(topic.settings()));
     return Decision.of(new Change.TopicChanged(altered, List.of()));
   }
 
@@ -273,10 +275,12 @@ final class Decisions {
   }
 
   private Optional<Decision> objectionToGroup(TopicInfo topic, String name) {
+    return name.matches(NAME) ? objectionToAnotherGroup(topic) : Optional.of(badName(name));
+  }
+
+  private Optional<Decision> objectionToAnotherGroup(TopicInfo topic) {
     int groups = metadata.groups().size() + metadata.departures().size();
-    if (!name.matches(NAME)) {
-      return Optional.of(badName(name));
-    } else if (tenant.groupsLeft(metadata, MAX_GROUPS - groups) <= 0) {
+    if (tenant.groupsLeft(metadata, MAX_GROUPS - groups) <= 0) {
       return Optional.of(
           Decision.refuse(
               Problem.Code.INVALID,
@@ -344,7 +348,7 @@ final class Decisions {
                 Decision.refuse(
                     Problem.Code.INVALID,
                     "topic " + topic.name() + " holds the dead letters of group " + group.name()))
-        .orElseGet(() -> Decision.of(new Change.TopicDeleted(topic.id())));
+        .orElseGet(() -> PartitionDecisions.deletionOf(metadata, topic));
   }
 
   private Decision dismiss(Address address) {

@@ -127,7 +127,7 @@ final class LineageMerge {
     for (Root root : newest.keySet()) {
       List<LaneInfo> family = families.getOrDefault(root, List.of());
       if (withEndedLanes.contains(root)
-          || !isTiled(root.range, family.stream().filter(this::isOpen).map(LaneInfo::range))) {
+          || !isTiled(root.range, family.stream().filter(this::isOpen).map(LaneInfo::place))) {
         mergeAll(newest.get(root), family);
       }
     }

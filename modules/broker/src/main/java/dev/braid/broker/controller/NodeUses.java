@@ -45,7 +45,8 @@ final class NodeUses {
     for (Change change : decision.changes()) {
       switch (change) {
         case Change.TopicCreated it -> added = LaneCount.of(it.topic().startingLanes(), 0);
-        case Change.GroupCreated it -> added = LaneCount.ofGroupIn(metadata, it.group().topic());
+        case Change.GroupCreated it ->
+            added = added.plus(LaneCount.ofGroupIn(metadata, it.group().topic()));
         case Change.GroupDeleted _ -> {
           return decision; // A seek adds nothing.
         }

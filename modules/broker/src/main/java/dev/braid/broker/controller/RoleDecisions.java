@@ -43,7 +43,10 @@ final class RoleDecisions {
   static Decision setRole(ClusterMetadata metadata, Operation.SetRole set) {
     String name = set.role().nameOf(set.topic(), set.tag());
     TopicInfo topic = metadata.topic(set.id()).orElse(null);
-    if (topic != null && topic.name().equals(name)) {
+    if (topic != null
+        && (set.role() == TopicRole.PARTITIONED || topic.partitioning().isPresent())) {
+      return PartitionDecisions.begin(topic, set);
+    } else if (topic != null && topic.name().equals(name)) {
       return Decision.of();
     } else if (topic == null || !topic.name().equals(set.topic())) {
       return Decision.refuse(Problem.Code.UNKNOWN_TOPIC, "there is no topic " + set.topic());

@@ -3,6 +3,7 @@ package dev.braid.broker.intake;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.PartitionLanes;
 import dev.braid.broker.lane.StandbyLanes;
 import dev.braid.broker.lane.WatermarkTable;
 import dev.braid.broker.lead.LeaderContext;
@@ -11,11 +12,11 @@ import dev.braid.broker.load.Meters;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.HistoryStamps;
+import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.model.TopicInfo;
-import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
@@ -29,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongBiFunction;
 
-/** Admits a mirror's writes to a standby, counts them as heat, and tells a mirror of lanes. */
+/** Admits writes to a standby or a partitioned copy, meters them, and tells copiers of lanes. */
 public final class StandbyIntake {
   private static final long QUEUED_BYTES = 4 << 20;
 
@@ -65,10 +66,14 @@ public final class StandbyIntake {
 
   /** What a producer is told. A standby may have been promoted, and this log yet to hear of it. */
   static Refusal refusalIn(Lane lane) {
-    return lane.role() == TopicRole.STANDBY
-        ? new Refusal.Busy("the topic is a standby at this site")
-        : new Refusal.Rejected(
-            new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic is fenced at this site"));
+    return switch (lane.role()) {
+      case STANDBY -> new Refusal.Busy("the topic is a standby at this site");
+      case PARTITIONED ->
+          new Refusal.Rejected(new Problem(Problem.Code.INVALID, Partitioning.TAKES_NO_SENDS));
+      case PRIMARY, FENCED ->
+          new Refusal.Rejected(
+              new Problem(Problem.Code.UNKNOWN_TOPIC, "the topic is fenced at this site"));
+    };
   }
 
   public Result answerTo(Operation.OnLog question, ToLongBiFunction<Lane, Cursor> starts) {
@@ -109,10 +114,11 @@ public final class StandbyIntake {
     long weight = bytes + (long) WRITE_BYTES * request.writes().size();
     queuedBytes += weight;
     queuedGrowth += growth;
+    PartitionLanes partitions = PartitionLanes.of(context.lanes(), topic);
     for (StandbyWrite write : request.writes()) {
       if (write instanceof StandbyWrite.Copy copy) {
         quotas.onAdmitted(context.lanes().get(copy.lane()), copy.bytes());
-        meterLater(copy);
+        meterLater(copy, partitions);
       }
     }
     int format = context.node().format().get();
@@ -144,7 +150,7 @@ public final class StandbyIntake {
         .filter(
             it ->
                 it.owner().equals(topic.owner())
-                    && (it.role() == TopicRole.STANDBY || !it.owner().isEmpty()))
+                    && (it.role().takesCopies() || !it.owner().isEmpty()))
         .mapToLong(it -> bytesIn.applyAsLong(it.id()))
         .sum();
   }
@@ -153,11 +159,9 @@ public final class StandbyIntake {
     return switch (outcome) {
       case DONE -> new Result.Written();
       case NOT_WRITABLE -> Result.Failed.of(Problem.Code.OVERTAKEN, "a lane has been sealed");
-      case GAP ->
-          Result.Failed.of(
-              Problem.Code.INVALID,
-              "the standby lacks earlier messages: delete it, and start the mirror again");
+      case GAP -> Result.Failed.of(Problem.Code.INVALID, StandbyWrite.Copy.AFTER_A_GAP);
       case OTHER_HISTORY -> Imports.invalid(StandbyWrite.Copy.OF_ANOTHER_HISTORY);
+      case MISPLACED -> Imports.invalid("a record's partition is in another log");
       case NO_SUCH_STANDBY ->
           Result.Failed.of(Problem.Code.UNKNOWN_TOPIC, "there is no such standby");
     };
@@ -184,6 +188,10 @@ public final class StandbyIntake {
 
   /** Null if there is none. */
   private Result refusalOf(StandbyWrite write, TopicInfo topic) {
+    if (topic.partitioning().isPresent()
+        && !(write instanceof StandbyWrite.Copy || write instanceof StandbyWrite.Retired)) {
+      return Imports.invalid("a partitioned copy takes only messages");
+    }
     return switch (write) {
       case StandbyWrite.Copy copy -> {
         Lane lane = context.lanes().get(copy.lane());
@@ -251,11 +259,22 @@ public final class StandbyIntake {
     return sound;
   }
 
-  private void meterLater(StandbyWrite.Copy copy) {
-    if (unmetered.isEmpty()) {
+  /** The partitions are null in a standby. */
+  private void meterLater(StandbyWrite.Copy copy, PartitionLanes partitions) {
+    boolean wasIdle = unmetered.isEmpty();
+    if (partitions == null) {
+      unmetered.computeIfAbsent(copy.lane(), _ -> new ArrayDeque<>()).addAll(copy.records());
+    } else {
+      for (ByteSlice record : copy.records()) {
+        Lane lane = partitions.laneOf(record);
+        if (lane != null) {
+          unmetered.computeIfAbsent(lane.id(), _ -> new ArrayDeque<>()).add(record);
+        }
+      }
+    }
+    if (wasIdle && !unmetered.isEmpty()) {
       context.schedule(context.node().loop().untilNext(Meter.STEP_NANOS), this::meter);
     }
-    unmetered.computeIfAbsent(copy.lane(), _ -> new ArrayDeque<>()).addAll(copy.records());
   }
 
   private void meter() {

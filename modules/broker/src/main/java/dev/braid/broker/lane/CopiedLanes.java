@@ -75,7 +75,7 @@ final class CopiedLanes {
     Command.Source source = copy.source();
     Progress before = copies.getOrDefault(source, new Progress(source, 0, source.offset()));
     long end = copy.offset() + copy.records().size();
-    if (lanes.isDeleted(source.lane().topic())) {
+    if (isUnwanted(source.lane().topic())) {
       return Long.MAX_VALUE;
     } else if (before.next < copy.offset() || before.next >= end) {
       return before.next;
@@ -89,7 +89,7 @@ final class CopiedLanes {
   }
 
   void apply(Command.CopyWatermarks copy) {
-    if (!lanes.isDeleted(copy.topic())) {
+    if (!isUnwanted(copy.topic())) {
       lanes.namedProducers().onCopying(copy.topic(), lanes.clock().uptimeMillis());
       lanes.namedProducers().table().merge(copy.topic(), copy.rows(), lanes.clock().uptimeMillis());
     }
@@ -126,22 +126,26 @@ final class CopiedLanes {
 
   /** Saves records that no producer's sequence has to admit. */
   static void add(List<ByteSlice> records, Lanes lanes, Lane lane, Entry entry, byte[] frame) {
-    if (entry.format() >= TIMES_FORMAT && !records.isEmpty()) {
+    for (ByteSlice record : records) {
+      add(record, lanes, lane, entry, frame);
+    }
+  }
+
+  static void add(ByteSlice record, Lanes lanes, Lane lane, Entry entry, byte[] frame) {
+    if (entry.format() >= TIMES_FORMAT) {
       date(lane, lanes);
     }
-    for (ByteSlice record : records) {
-      long position = Records.position(frame, record.from(), record.length());
-      lane.add(
-          entry,
-          frame,
-          record.from(),
-          record.length(),
-          position,
-          lanes.clock(),
-          lanes.historyStamp);
-      lanes.openSegment().onSaved(lanes.clock());
-      lanes.onCopied.accept(record.length());
-    }
+    long position = Records.position(frame, record.from(), record.length());
+    lane.add(
+        entry, frame, record.from(), record.length(), position, lanes.clock(), lanes.historyStamp);
+    lanes.openSegment().onSaved(lanes.clock());
+    lanes.onCopied.accept(record.length());
+  }
+
+  /** A partition's offsets are for good, so it takes nothing from another history. */
+  private boolean isUnwanted(int topic) {
+    return lanes.isDeleted(topic)
+        || lanes.catalog().topic(topic).flatMap(TopicInfo::partitioning).isPresent();
   }
 
   /** It follows the earlier copies of its positions, so that those keep their order. */

@@ -11,7 +11,6 @@ import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.model.TopicInfo;
-import dev.braid.protocol.model.TopicRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +22,8 @@ import java.util.function.UnaryOperator;
  * Applies a mirror's writes to a standby. Each lane of the source counts as a named producer, whose
  * numbers are its offsets. So its {@link Watermarks} follow the standby's own splits and merges,
  * and each message is saved once, whichever copiers send it. {@code mirror.pml} is the model.
+ *
+ * <p>A partitioned copy is written in the same way, but see {@link PartitionLanes}.
  */
 public final class StandbyLanes {
   /** What became of a command: it stops at the first write that fails. */
@@ -34,7 +35,9 @@ public final class StandbyLanes {
     GAP,
     /** The source has gone back, and used offsets again. */
     OTHER_HISTORY,
-    NO_SUCH_STANDBY;
+    NO_SUCH_STANDBY,
+    /** A record's partition is in another log. */
+    MISPLACED;
 
     @SuppressWarnings("EnumOrdinal") // It never leaves the process.
     long code() {
@@ -51,16 +54,20 @@ public final class StandbyLanes {
   private final int topic;
   private final WatermarkTable table;
 
-  private StandbyLanes(Lanes lanes, int topic) {
+  /** Null in a standby. */
+  private final PartitionLanes partitions;
+
+  private StandbyLanes(Lanes lanes, TopicInfo topic) {
     this.lanes = lanes;
-    this.topic = topic;
+    this.topic = topic.id();
+    this.partitions = PartitionLanes.of(lanes, topic);
     this.table = lanes.namedProducers().table();
   }
 
-  /** The standby of that name, in the log's catalog. */
+  /** The standby or partitioned copy of that name, in the log's catalog. */
   public static Optional<TopicInfo> find(Lanes lanes, String name) {
     return lanes.catalog().topics().stream()
-        .filter(it -> it.name().equals(name) && it.role() == TopicRole.STANDBY)
+        .filter(it -> it.name().equals(name) && it.role().takesCopies())
         .findAny();
   }
 
@@ -70,7 +77,7 @@ public final class StandbyLanes {
     if (topic.isEmpty()) {
       return Outcome.NO_SUCH_STANDBY;
     }
-    StandbyLanes standby = new StandbyLanes(lanes, topic.get().id());
+    StandbyLanes standby = new StandbyLanes(lanes, topic.get());
     for (StandbyWrite write : command.writes()) {
       switch (write) {
         case StandbyWrite.Copy copy -> {
@@ -91,8 +98,7 @@ public final class StandbyLanes {
 
   /** Not if its parent's log had a later catalog, by which producers may have written. */
   private static boolean isStandby(Lanes lanes, Lane lane) {
-    return lane.role() == TopicRole.STANDBY
-        && lane.birth().knownVersion() <= lanes.catalog().version();
+    return lane.role().takesCopies() && lane.birth().knownVersion() <= lanes.catalog().version();
   }
 
   /** Null unless it is one of the standby's. */
@@ -123,12 +129,31 @@ public final class StandbyLanes {
         lanes.openSegment().onRefused(lane.id(), record.length());
       }
     }
-    CopiedLanes.add(fresh, lanes, lane, entry, frame);
+    if (partitions == null) {
+      CopiedLanes.add(fresh, lanes, lane, entry, frame);
+    } else if (!addToPartitions(fresh, entry, frame)) {
+      return Outcome.MISPLACED;
+    }
     table.merge(topic, copy.source(), rowOf(copy));
-    if (entry.format() >= SpareNames.FORMAT) {
+    if (partitions == null && entry.format() >= SpareNames.FORMAT) {
       SpareNames.infer(lanes, topic, copy.range(), fresh, frame);
     }
     return Outcome.DONE;
+  }
+
+  /** All of them, or none. */
+  private boolean addToPartitions(List<ByteSlice> records, Entry entry, byte[] frame) {
+    Lane[] targets = new Lane[records.size()];
+    for (int i = 0; i < targets.length; i++) {
+      targets[i] = partitions.laneOf(records.get(i));
+      if (targets[i] == null) {
+        return false;
+      }
+    }
+    for (int i = 0; i < targets.length; i++) {
+      CopiedLanes.add(records.get(i), lanes, targets[i], entry, frame);
+    }
+    return true;
   }
 
   /** Only a copy that reaches a mark can replace it, so no other history passes one unnoticed. */
@@ -234,7 +259,7 @@ public final class StandbyLanes {
    */
   public static LogState stateOf(Lanes lanes, int topic, ToLongBiFunction<Lane, Cursor> starts) {
     List<LogState.Copied> copied = new ArrayList<>();
-    if (lanes.catalog().isStandby(topic)) {
+    if (lanes.catalog().takesCopies(topic)) {
       for (var source : lanes.namedProducers().table().of(topic).entrySet()) {
         for (Watermarks.Mark it : source.getValue().marks()) {
           if (source.getValue().owner() == OWNER) {

@@ -158,9 +158,9 @@ public final class WatermarkTable {
     }
   }
 
-  /** A standby's are kept, however long its mirror is away. */
-  void expire(long nowMillis, IntPredicate isStandby) {
-    for (int topic : topics.keySet().stream().filter(it -> !isStandby.test(it)).toList()) {
+  /** Those of copiers are kept, however long they are away. */
+  void expire(long nowMillis, IntPredicate takesCopies) {
+    for (int topic : topics.keySet().stream().filter(it -> !takesCopies.test(it)).toList()) {
       removeIf(topic, it -> it.expiresAtMillis() <= nowMillis && !it.isLasting());
       for (Map.Entry<Long, Watermarks> each : of(topic).entrySet()) {
         Watermarks row = each.getValue();

@@ -20,6 +20,7 @@ final class ForgottenTopics {
   ForgottenTopics(ClusterMetadata own, ClusterMetadata cluster) {
     topics =
         own.topics().stream()
+            .filter(it -> it.partitioning().isEmpty()) // Its source has its messages.
             .filter(
                 it ->
                     it.id() > cluster.lastId()

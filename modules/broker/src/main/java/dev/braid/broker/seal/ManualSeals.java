@@ -6,6 +6,7 @@ import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
@@ -52,6 +53,9 @@ public final class ManualSeals {
     List<Lane> lanes = ids.stream().map(context.lanes()::get).toList();
     if (lanes.stream().anyMatch(lane -> lane == null || lane.isSealed())) {
       done.accept(notOpen(ids));
+    } else if (lanes.stream().anyMatch(lane -> lane.role() == TopicRole.PARTITIONED)) {
+      done.accept(
+          Result.Failed.of(Problem.Code.INVALID, "a partition never splits, moves or merges"));
     } else if (lanes.stream().anyMatch(sealer::isSealing)) {
       done.accept(
           Result.Failed.of(Problem.Code.UNAVAILABLE, "a seal is already under way among " + ids));

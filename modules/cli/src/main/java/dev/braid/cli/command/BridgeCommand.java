@@ -3,6 +3,7 @@ package dev.braid.cli.command;
 import dev.braid.bridge.Bridge;
 import dev.braid.bridge.KafkaSettings;
 import dev.braid.client.Braid;
+import dev.braid.protocol.model.Partitioner;
 import dev.braid.view.Units;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,6 +55,13 @@ final class BridgeCommand implements Callable<Integer> {
               + " Default: beginning")
   String from = "beginning";
 
+  @Option(
+      names = "--by",
+      paramLabel = "sub-key|key",
+      converter = PartitionsCommand.By.class,
+      description = PartitionsCommand.BY + " Default: sub-key")
+  Partitioner by = Partitioner.SUB_KEY;
+
   @Mixin ClusterOptions cluster;
 
   @Override
@@ -65,6 +73,7 @@ final class BridgeCommand implements Callable<Integer> {
             Units.parseStart(from),
             KafkaSettings.of(servers, Optional.ofNullable(config)),
             Objects.requireNonNullElse(to, topic),
+            by,
             cluster.timeout());
     try (StopSignal signal = new StopSignal();
         Braid braid = cluster.connect();

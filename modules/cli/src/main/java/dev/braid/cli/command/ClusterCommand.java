@@ -80,6 +80,9 @@ final class ClusterCommand {
     Latest.SEEDS.write(seeds);
     Latest.CREDENTIALS.write(admin.map(Path::toString).orElse(""));
     Latest.FOLDER.write(folder.toString());
+    if (PartitionsCommand.copierOf(folder).hasEverStarted()) {
+      PartitionsCommand.startCopierOf(folder);
+    }
     int count = cluster.nodes().size();
     String text = (count == 1 ? "1 node serves" : count + " nodes serve") + " at " + seeds + ".";
     if (cluster.founders() < REPLICAS) {
@@ -113,8 +116,10 @@ final class ClusterCommand {
       throws IOException {
     Path folder = given != null ? given : delete ? Latest.certainFolder() : Latest.folder();
     LocalCluster cluster = LocalCluster.find(folder, LAUNCH);
+    PartitionsCommand.copierOf(folder).stop();
     cluster.stop();
     if (delete) {
+      PartitionsCommand.copierOf(folder).delete();
       cluster.delete();
     }
     if (Latest.isIn(folder)) {

@@ -5,6 +5,7 @@ import dev.braid.client.Braid;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.server.Setting;
+import dev.braid.server.local.LocalCluster;
 import dev.braid.view.Snapshot;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +46,11 @@ final class ClusterOptions extends Output {
   List<Address> seeds() {
     return Address.parseAll(
         seeds != null ? seeds : Latest.SEEDS.read().orElse(Setting.DEFAULT_ADDRESS));
+  }
+
+  /** Whether they mean the cluster that was last started from this folder. */
+  boolean isLocal() {
+    return seeds == null && Latest.SEEDS.read().isPresent() && LocalCluster.exists(Latest.folder());
   }
 
   Duration timeout() {

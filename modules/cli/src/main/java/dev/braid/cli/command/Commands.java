@@ -43,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ReadCommand.class,
       ArchiveCommand.class,
       MirrorCommand.class,
+      PartitionsCommand.class,
       BridgeCommand.class,
       GroupCommand.class,
       LaneCommand.class,

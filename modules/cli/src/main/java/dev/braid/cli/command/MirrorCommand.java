@@ -84,6 +84,7 @@ final class MirrorCommand {
                     ? " takes writes here, and has no mirror."
                     : " takes writes here.";
             case STANDBY -> " is a standby. Its source shows how far behind it is.";
+            case PARTITIONED -> " is a partitioned copy, which cannot be mirrored.";
             case FENCED -> " is fenced, and takes no writes.";
           }
           + mirrors.stream()

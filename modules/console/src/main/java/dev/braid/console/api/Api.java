@@ -35,7 +35,8 @@ public final class Api {
       List<HotKey> hotKeys,
       List<GroupLag> groups,
       List<CopyLag> archives,
-      List<CopyLag> mirrors) {}
+      List<CopyLag> mirrors,
+      List<CopyLag> partitions) {}
 
   private record Look(Snapshot snapshot, long timeMillis, long staleAt) {}
 
@@ -62,7 +63,8 @@ public final class Api {
             HotKey.hottest(now, List.of(topic), HOT_KEYS),
             now.groupsOf(topic).map(group -> GroupLag.of(now, topic, group).behind()).toList(),
             CopyLag.of(now, topic, CopyKind.ARCHIVE),
-            CopyLag.of(now, topic, CopyKind.MIRROR)));
+            CopyLag.of(now, topic, CopyKind.MIRROR),
+            CopyLag.of(now, topic, CopyKind.PARTITIONS)));
   }
 
   /** Either time may be blank. */

@@ -19,12 +19,12 @@ export function showHealth({ status, nodes }) {
   byId("health").replaceChildren(toned(status), span("dim", ` · ${up} of ${text.plural(nodes.length, "node")} up`));
 }
 
-export function showFigures(row, { lineage, hot_keys: [hottest], groups, archives, mirrors }) {
+export function showFigures(row, { lineage, hot_keys: [hottest], groups, archives, mirrors, partitions }) {
   const figure = (value, caption) => element("div", "", element("b", "", value), span("dim", caption));
   const open = lineage.lanes.filter((lane) => lane.sealed_millis == null);
   const kinds = d3.rollup(lineage.seals, (seals) => seals.length, (seal) => seal.kind);
   const lagOf = (kind) => (it) => figure(`${it.partial ? "≥ " : ""}${text.seconds(it.lag_seconds)}`, `${kind}'s lag, with ${text.plural(it.copiers, "copier")}`);
-  const readers = groups.filter(({ group }) => ![...archives, ...mirrors].some((it) => it.name === group.name));
+  const readers = groups.filter(({ group }) => ![...archives, ...mirrors, ...partitions].some((it) => it.name === group.name));
   const worst = d3.greatest(readers, (it) => it.group.lag_seconds)?.group;
   byId("figures").replaceChildren(
     figure(text.count(row.messages_per_second), "messages a second"),
@@ -34,6 +34,7 @@ export function showFigures(row, { lineage, hot_keys: [hottest], groups, archive
     worst ? figure(text.seconds(worst.lag_seconds), `longest lag, of ${worst.name}`) : "",
     ...archives.map(lagOf("archive")),
     ...mirrors.map(lagOf("mirror")),
+    ...partitions.map(lagOf("partitioned copy")),
   );
 }
 

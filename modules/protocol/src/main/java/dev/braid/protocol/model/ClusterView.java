@@ -47,13 +47,13 @@ public record ClusterView(
             .toList());
   }
 
-  /** The lanes that own the topic's positions now, in range order. */
+  /** The lanes that own the topic's positions now, in range order; or its partitions. */
   public List<LaneInfo> openLanes(int topic) {
     Set<Long> sealed =
         seals.stream().flatMap(seal -> seal.parents().stream()).collect(Collectors.toSet());
     return lanes.stream()
         .filter(lane -> lane.topic() == topic && !sealed.contains(lane.id()))
-        .sorted(Comparator.comparingLong(lane -> lane.range().start()))
+        .sorted(Comparator.comparingLong(lane -> lane.place().start()))
         .toList();
   }
 }

@@ -22,6 +22,14 @@ public record LaneInfo(
    */
   public record Origin(Range root, int homeLog, int depth, long quietMillis) {}
 
+  /**
+   * Where it stands among its topic's open lanes, whose places never overlap. That is its range,
+   * unless it is a {@linkplain Partitioning partition}: then it is its root, which is narrower.
+   */
+  public Range place() {
+    return range.width() > origin.root.width() ? origin.root : range;
+  }
+
   public int log() {
     return Ids.logOf(id);
   }

@@ -63,9 +63,7 @@ public record LaneRuns(int startingLanes, List<Run> runs) {
     return lanes;
   }
 
-  /** Its start was rounded down to that of a key, so the key's last position is in its part. */
   private static Range startingRangeAt(long position, int count) {
-    long last = Position.keyRange(Math.min(position, Position.END - 1)).end() - 1;
-    return Range.ofStartingLane((int) Math.min(last / (Position.END / count), count - 1), count);
+    return Range.ofStartingLane(Range.startingLaneAt(position, count), count);
   }
 }

@@ -22,6 +22,12 @@ public record Range(long start, long end) {
     return new Range(Position.keyStart(part.start), Position.keyStart(part.end));
   }
 
+  /** Its start was rounded down to that of a key, so the key's last position is in its part. */
+  static int startingLaneAt(long position, int count) {
+    long last = Position.keyRange(Math.min(position, Position.END - 1)).end() - 1;
+    return (int) Math.min(last / (Position.END / count), count - 1);
+  }
+
   public static Range only(long position) {
     return new Range(position, position + 1);
   }

@@ -5,7 +5,10 @@ import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.codec.Tag;
 import java.util.List;
 
-/** What a mirror commits in a standby. Each may be repeated, or come late, with no harm. */
+/**
+ * What a mirror commits in a standby, or a copier in a partitioned copy. Each may be repeated, or
+ * come late, with no harm.
+ */
 public sealed interface StandbyWrite {
   /** One of the standby's. */
   long lane();
@@ -20,7 +23,8 @@ public sealed interface StandbyWrite {
 
   /**
    * All of a source lane's messages that are in a range, and between two offsets. The lane saves
-   * those that the topic lacks.
+   * those that the topic lacks. In a partitioned copy, they are those of every partition in the
+   * lane's log.
    *
    * @param offsets each record's, in the source lane
    * @param history the source's stamps. The copy is refused if earlier ones disagree with them
@@ -37,6 +41,8 @@ public sealed interface StandbyWrite {
       @Since(5) List<HistoryStamp> history)
       implements StandbyWrite {
     public static final String OF_ANOTHER_HISTORY = "the standby has another history of that lane";
+    public static final String AFTER_A_GAP =
+        "the standby lacks earlier messages: delete it, and start the mirror again";
 
     public Copy(
         long lane,

@@ -1,6 +1,7 @@
 package dev.braid.protocol.model;
 
 import dev.braid.protocol.codec.Since;
+import java.util.Optional;
 
 /**
  * A topic. Its ID is never reused, even if its name is.
@@ -9,6 +10,7 @@ import dev.braid.protocol.codec.Since;
  *     not recorded
  * @param closing whether its writes wait, while the controller decides on a delete that must drop
  *     nothing unread
+ * @param partitioning empty unless it is another topic's partitioned copy
  */
 public record TopicInfo(
     int id,
@@ -17,7 +19,19 @@ public record TopicInfo(
     TopicSettings settings,
     long createdMillis,
     @Since(4) String owner,
-    @Since(5) boolean closing) {
+    @Since(5) boolean closing,
+    @Since(Partitioning.FORMAT) Optional<Partitioning> partitioning) {
+  public TopicInfo(
+      int id,
+      String name,
+      int startingLanes,
+      TopicSettings settings,
+      long createdMillis,
+      String owner,
+      boolean closing) {
+    this(id, name, startingLanes, settings, createdMillis, owner, closing, Optional.empty());
+  }
+
   public TopicInfo(
       int id, String name, int startingLanes, TopicSettings settings, long createdMillis) {
     this(id, name, startingLanes, settings, createdMillis, "", false);
@@ -31,15 +45,31 @@ public record TopicInfo(
   }
 
   public TopicInfo withName(String value) {
-    return new TopicInfo(id, value, startingLanes, settings, createdMillis, owner, false);
+    return new TopicInfo(
+        id, value, startingLanes, settings, createdMillis, owner, false, partitioning);
   }
 
   public TopicInfo withClosing(boolean value) {
-    return new TopicInfo(id, name, startingLanes, settings, createdMillis, owner, value);
+    return new TopicInfo(
+        id, name, startingLanes, settings, createdMillis, owner, value, partitioning);
+  }
+
+  public TopicInfo withSettings(TopicSettings value) {
+    return new TopicInfo(id, name, startingLanes, value, createdMillis, owner, false, partitioning);
+  }
+
+  public TopicInfo withPartitioning(Partitioning value) {
+    return new TopicInfo(
+        id, name, startingLanes, settings, createdMillis, owner, closing, Optional.of(value));
+  }
+
+  /** Whether it is the partitioned copy of the topic with this ID. */
+  public boolean partitions(int source) {
+    return partitioning.filter(it -> it.source() == source).isPresent();
   }
 
   public TopicRole role() {
-    return TopicRole.of(name);
+    return partitioning.isPresent() ? TopicRole.PARTITIONED : TopicRole.of(name);
   }
 
   /** The name that it has where it takes writes. */

@@ -1,5 +1,6 @@
 package dev.braid.protocol.model;
 
+import dev.braid.protocol.codec.Since;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,7 +15,10 @@ public enum TopicRole {
   /** Only its mirror may, and its groups are sent nothing. */
   STANDBY,
   /** Nobody may. */
-  FENCED;
+  FENCED,
+  /** Only its copiers may. Its name does not say so, but its {@link Partitioning} does. */
+  @Since(Partitioning.FORMAT)
+  PARTITIONED;
 
   /** The tag of a standby that has yet to be bound to its source. */
   public static final int UNBOUND = 0;
@@ -25,6 +29,11 @@ public enum TopicRole {
   public static TopicRole of(String name) {
     int own = ownName(name).length();
     return own == name.length() ? PRIMARY : name.startsWith(".standby", own) ? STANDBY : FENCED;
+  }
+
+  /** Whether it is written by copiers, under watermarks. */
+  public boolean takesCopies() {
+    return this == STANDBY || this == PARTITIONED;
   }
 
   /** The name without its role. */
@@ -45,7 +54,7 @@ public enum TopicRole {
   public String nameOf(String name, int tag) {
     return ownName(name)
         + switch (this) {
-          case PRIMARY -> "";
+          case PRIMARY, PARTITIONED -> "";
           case STANDBY -> ".standby-" + HexFormat.of().toHexDigits(tag);
           case FENCED -> ".fenced-" + HexFormat.of().toHexDigits(tag);
         };

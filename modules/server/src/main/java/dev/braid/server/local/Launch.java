@@ -2,9 +2,11 @@ package dev.braid.server.local;
 
 import dev.braid.server.Server;
 import dev.braid.server.ServerMain;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,17 +64,37 @@ public record Launch(
     return new Launch(mainClass, classpath, jvmFlags, settings, firstPort, detached);
   }
 
-  List<String> command(int node) {
+  /** A command, up to its first flag. */
+  List<String> java() {
     List<String> command = new ArrayList<>();
     if (detached && Files.isExecutable(SETSID)) {
       command.add(SETSID.toString()); // So that closing the terminal does not stop the node.
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    return command;
+  }
+
+  List<String> command(int node) {
+    List<String> command = java();
     List<String> own = jvmFlags.apply(node);
     command.addAll(standardJvmFlags(String.join(" ", own)));
     command.addAll(own);
     command.add(mainClass);
     return command;
+  }
+
+  /** The process takes none of this one's {@code BRAID_} variables. */
+  Process start(List<String> command, Path log) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log.toFile()));
+    Map<String, String> environment = builder.environment();
+    environment.keySet().removeIf(name -> name.startsWith("BRAID_") || name.equals("LC_ALL"));
+    environment.put("LC_MESSAGES", "C");
+    environment.put("CLASSPATH", classpath);
+    return builder.start();
   }
 
   /** Those that {@code braid server} uses, and those for nodes that share a machine. */

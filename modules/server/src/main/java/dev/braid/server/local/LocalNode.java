@@ -2,18 +2,15 @@ package dev.braid.server.local;
 
 import dev.braid.protocol.model.Address;
 import dev.braid.server.Server;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -75,18 +72,9 @@ public final class LocalNode {
     List<String> command = launch.command(id);
     command.addAll(List.of(CONFIG_FLAG + folder.resolve(LocalCluster.CONFIG), "--data=" + data()));
     command.addAll(List.of(flags));
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .redirectInput(new File("/dev/null"))
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(log().toFile()));
-    Map<String, String> environment = builder.environment();
-    environment.keySet().removeIf(name -> name.startsWith("BRAID_") || name.equals("LC_ALL"));
-    environment.put("LC_MESSAGES", "C");
-    environment.put("CLASSPATH", launch.classpath());
     try {
       logBytesAtStart = log().toFile().length();
-      child = builder.start();
+      child = launch.start(command, log());
       process = child.toHandle();
       Files.writeString(folder.resolve("pid"), process.pid() + "\n");
     } catch (IOException e) {

@@ -39,7 +39,10 @@ public final class Lineage {
     view.lanes().forEach(this::onLane);
     view.seals().forEach(this::onSeal);
     for (TopicInfo topic : view.topics()) {
-      List<Range> open = view.openLanes(topic.id()).stream().map(LaneInfo::range).toList();
+      List<Range> open =
+          view.openLanes(topic.id()).stream()
+              .map(topic.partitioning().isPresent() ? LaneInfo::place : LaneInfo::range)
+              .toList();
       Promise.OWNED.require(
           Range.ALL.isTiledBy(open), () -> topic.name() + "'s open lanes own " + open);
     }

@@ -213,6 +213,10 @@ final class HeldSlice {
         grant, handled(), overtaken(), timedOutBelow, pages.held(), failedAttempts());
   }
 
+  long lane() {
+    return assign.lane();
+  }
+
   Range range() {
     return assign.range();
   }

@@ -1,5 +1,6 @@
 package dev.braid.client.core.worker;
 
+import dev.braid.protocol.model.Ids;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -13,11 +14,16 @@ final class Overlaps {
 
   static void add(HeldSlice slice, Collection<HeldSlice> held) {
     for (HeldSlice other : held) {
-      if (other.range().overlaps(slice.range())) {
+      if (other.range().overlaps(slice.range()) && !areApart(slice.lane(), other.lane())) {
         slice.overlaps.others.add(other);
         other.overlaps.others.add(slice);
       }
     }
+  }
+
+  /** No sub-key is in two starting lanes, though a topic's partitions all have one range. */
+  private static boolean areApart(long lane, long other) {
+    return lane != other && Ids.isStarting(lane) && Ids.isStarting(other);
   }
 
   static void remove(HeldSlice slice) {

@@ -1,0 +1,62 @@
+# Fixed partitions
+
+Most teams' consumers speak only Kafka's protocol, which orders within a partition and lets a consumer seek without warning. So a sub-key must keep one partition for life, and a message one offset. A lane gives neither.
+This page is about the topic that does. No port serves it to Kafka's consumers yet.
+
+## Why a copy
+
+A mock of three brokers served stock consumers: Java's, librdkafka, KafkaJS, Sarama, Flink and Connect. Most figures are of one run, on four shared cores.
+
+| way | result |
+| --- | --- |
+| show lanes in slots, and open a child once its parent's offsets are committed | At a split the hot key waited up to 1.9 s in Java, 4.7 s in Flink and 47 s in Connect. Consumers that never commit never got it. One that sought back got 2,363 of 9,400 messages out of order, with no error |
+| make up offsets as messages are delivered | Not built. A redelivery gets another offset, so a ledger that stores offsets posts twice |
+| an index from partitions into lanes | Not built. Every fetch would read every lane |
+| **a copy** | Every client got every message, in order. Each message is stored twice, and a sale that outruns a group delays every key |
+
+## How a record lies in a partition
+
+A lane takes only records whose positions are in its range, and a key's positions are adjacent. A hot key must be in every partition.
+
+| way | result |
+| --- | --- |
+| wrap each record under a key that falls in its partition's range | This was the first plan, and was not built. Every reader would unwrap, in each language. Parking and `read --key` go by position, and a message of the largest size would not fit |
+| **give each partition every position** | Records are stored as they are. Workers, slices, `read` and export work unchanged |
+
+The metadata assumes that open lanes do not overlap. So a partition's root is the range that a starting lane of its index would have, and `LaneInfo.place` gives that to whatever orders lanes.
+A worker no longer compares its calls across two starting lanes, or each message would have scanned every other partition's.
+
+A standby's role is in its name. A copy's is a component of `TopicInfo`, because a released cluster may already have a topic of any name.
+
+## Writing each message once
+
+The first plan had a new command. The standby's was enough: a watermark for each source lane and range, a refusal of gaps, history stamps, and `Permit` for a first batch that wakes after its lane is forgotten. Three things differ:
+
+- A log's partitions share its watermarks, so a batch costs one write for each log, and not for each partition. Each replica works out a record's partition as it applies the write, so no copier can misplace one.
+- Every log has watermarks for every position. So the check that a child's parents are there is made of each log alone. Merged, as for a standby, one log would hide another's loss.
+- A log takes no messages or watermarks from its other history, which would come in a new lane. It refuses the next write as a gap, and the operator makes the copy again.
+
+The controller makes and deletes the copiers' group with the copy, under a name that nobody else can give. A copier that starts just after a delete would otherwise make the group again, and hold retention for ever.
+
+`partitions.pml` finds a repeat, a gap or a reordering without each of five rules: the watermark, the refusal of gaps, the permit, waiting for every log, and a child's wait for its parent.
+
+Copiers are processes of their own. Inside each node they would need no setting up, but would share its heap, and 300 nodes would each write to 300 logs.
+
+## The cost
+
+**The gate for this design has not been run.** It is `flash-sale` with the copy on and off in turn, three times each, on a quiet machine of 32 cores: the copy must keep up, and the other keys must stay under 50 ms, or within a fifth of their figure without it.
+Pass it before building a port on the copy. `bench/partitions` runs it.
+
+These runs are of [a small sale](trials/partitions-small-sale.yaml), from 1,000 to 5,000 messages a second, with 64 partitions and one copier. Three nodes, the load and the copier all had **the same three cores**, which were too few with or without the copy.
+
+| | no copy | with the copy |
+| --- | --- | --- |
+| other keys' p99 in the worst second, ms | 428; 187; 590 | 444; 412; 266 |
+| lane-mates' median to delivery, ms | 10; 6.7; 10 | 21; 24; 16 |
+| brokers' CPU seconds for a million messages | 457; 412; 468 | 443; 454; 465 |
+| disk bytes for a byte of payload | 1.24; 1.25; 1.25 | 2.43; 2.43; 2.44 |
+| the copy's worst lag once its copier had caught up, s | | 1.2; 0.76; 0.60 |
+| the copier's CPU seconds, with its start | | 15; 15; 16 |
+
+The copy kept up, and its lag was usually 0.1 to 0.3 s. The medians doubled, and these runs cannot say whether the brokers or the copier's share of the cores did that.
+If the gate fails, try first to let a write wait for the next paced entry: `StandbyIntake` hurries each one.
