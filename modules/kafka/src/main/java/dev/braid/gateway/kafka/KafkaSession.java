@@ -6,7 +6,7 @@ import dev.braid.gateway.kafka.KafkaConnection.Response;
 import dev.braid.protocol.port.Clock;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -50,7 +50,9 @@ final class KafkaSession {
   private final KafkaConnection connection;
   private final PortThread thread;
   private final TopicLookup topics;
-  private final Map<String, TopicWriter> writers = new HashMap<>();
+
+  /** The least recently used is first. */
+  private final Map<String, TopicWriter> writers = new LinkedHashMap<>(16, 0.75f, true);
 
   private final EarlyAnswers earlyAnswers = new EarlyAnswers();
   private final Splits splits = new Splits();
@@ -304,9 +306,9 @@ final class KafkaSession {
     if (writer == null) {
       if (!TopicLookup.isValidName(topic)) {
         throw new Rejection(Errors.INVALID_TOPIC_EXCEPTION, "that is not a topic's name");
-      } else if (writers.size() == MAX_TOPICS) {
+      } else if (writers.size() == MAX_TOPICS && !dropAnIdleWriter()) {
         throw new Rejection(
-            Errors.POLICY_VIOLATION, "a connection may write to " + MAX_TOPICS + " topics");
+            Errors.POLICY_VIOLATION, "a connection may write to " + MAX_TOPICS + " topics at once");
       }
       connection.charge(WRITER_BYTES);
       writer = new TopicWriter(connection, thread, topic, earlyAnswers);
@@ -314,6 +316,20 @@ final class KafkaSession {
       writers.put(topic, writer);
     }
     return writer;
+  }
+
+  private boolean dropAnIdleWriter() {
+    for (var each = writers.values().iterator(); each.hasNext(); ) {
+      TopicWriter writer = each.next();
+      if (writer.isIdle()) {
+        each.remove();
+        writer.close();
+        connection.charge(-WRITER_BYTES);
+        thread.producers.clients().decrementAndGet();
+        return true;
+      }
+    }
+    return false;
   }
 
   void close() {

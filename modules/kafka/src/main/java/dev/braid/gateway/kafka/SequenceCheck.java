@@ -126,6 +126,11 @@ final class SequenceCheck {
     hasMetUnsound = true;
   }
 
+  /** Whether the client has been told to retry or to renumber, and has yet to. */
+  boolean awaitsClient() {
+    return hasRejected || askedOf != null;
+  }
+
   /** Whether the client can have no batch left that an earlier connection stored. */
   boolean hasCaughtUp() {
     return hasMetUnsound || taken >= REMEMBERED_BATCHES;

@@ -3,15 +3,24 @@ package dev.braid.gateway.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.Address;
+import dev.braid.server.local.Launch;
+import dev.braid.server.local.LocalCluster;
 import dev.braid.server.local.LocalNode;
+import dev.braid.server.local.Ports;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Which brokers a node names. No client here looks up a topic. */
 @Timeout(200)
@@ -58,6 +67,47 @@ class BrokersIT {
       node.kill();
       cluster.processes.start();
       cluster.awaitHealthy();
+    }
+  }
+
+  @Test
+  void aNodeBehindMappedPortsNamesTheOutsideOne(@TempDir Path folder) throws IOException {
+    Launch launch = Launch.DEFAULT.withSettings(Map.of("kafka", "on"));
+    try (LocalCluster lone = LocalCluster.found(folder, 1, launch);
+        var mapped = new ServerSocket(Ports.reserve(), 50, InetAddress.getLoopbackAddress())) {
+      LocalNode node = lone.node(1);
+      Address outside = new Address(node.address().host(), mapped.getLocalPort());
+      Thread.startVirtualThread(() -> forward(mapped, node.address()));
+      node.kill();
+      node.start("--advertised=" + outside);
+      node.awaitReady(KafkaCluster.LIMIT);
+
+      var answer = ask(lone.addressesOf("kafka").getFirst(), "apache-kafka-java", "4.4.0");
+      assertThat(addresses(answer, Brokers.LEADER))
+          .containsExactly(outside.host() + ":" + (outside.port() + 3_000));
+    }
+  }
+
+  /** A node reaches itself at its advertised address too. */
+  private static void forward(ServerSocket from, Address to) {
+    while (!from.isClosed()) {
+      try {
+        Socket outer = from.accept();
+        Socket inner = new Socket(to.host(), to.port());
+        Thread.startVirtualThread(() -> pass(outer, inner));
+        Thread.startVirtualThread(() -> pass(inner, outer));
+      } catch (IOException closed) {
+        // The test has ended, or the node has yet to listen.
+      }
+    }
+  }
+
+  private static void pass(Socket from, Socket to) {
+    try (from;
+        to) {
+      from.getInputStream().transferTo(to.getOutputStream());
+    } catch (IOException closed) {
+      // Either end has gone.
     }
   }
 

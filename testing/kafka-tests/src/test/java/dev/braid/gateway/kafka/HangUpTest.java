@@ -26,7 +26,10 @@ class HangUpTest {
       new PortThread(
           node.gateway,
           new GatewayThread(new Host(loop, (_, _) -> new Unanswered(), new Random(1)), null),
-          new Brokers(node.gateway.node(), node.gateway.node().address()),
+          new Brokers(
+              node.gateway.node(),
+              node.gateway.node().address(),
+              node.gateway.node().address().port()),
           node.gateway.metrics(KafkaPort.SETTING).register("producer"),
           new HashMap<>());
 
