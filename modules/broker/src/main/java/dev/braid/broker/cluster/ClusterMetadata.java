@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -94,6 +95,11 @@ public final class ClusterMetadata {
     return copies;
   }
 
+  private void passOn(Consumer<ClusterMetadata> change) {
+    long restored = restoredId.getAsLong();
+    copies.follow(change.andThen(it -> it.takeRestoredIdFrom(() -> restored)));
+  }
+
   /** The ID of a restored cluster is in no log: each node has it from its folder or its seeds. */
   public void takeRestoredIdFrom(LongSupplier source) {
     restoredId = source;
@@ -104,7 +110,7 @@ public final class ClusterMetadata {
       List<History.Point> terms,
       List<Arbitration> arbitrated,
       List<LastChanges.Image> last) {
-    copies.follow(it -> it.restore(image, terms, arbitrated, last));
+    passOn(it -> it.restore(image, terms, arbitrated, last));
     history.restore(terms);
     lastChanges.restore(last, image.view.version(), history.at(image.catalogVersion));
     arbitrations.restore(arbitrated);
@@ -236,7 +242,7 @@ public final class ClusterMetadata {
   }
 
   public void apply(Change change) {
-    copies.follow(it -> it.apply(change));
+    passOn(it -> it.apply(change));
     version++;
     recent.add(change);
     lastChanges.note(change, this, version);
