@@ -9,7 +9,6 @@ import dev.braid.broker.recovery.FormerVoterWatch;
 import dev.braid.broker.recovery.NodeState;
 import dev.braid.broker.replica.LogHost;
 import dev.braid.broker.replica.LogLoops;
-import dev.braid.broker.replica.LogSummary;
 import dev.braid.protocol.model.Ids;
 import java.util.List;
 
@@ -60,8 +59,7 @@ final class NodeParts {
     Fence fence = node.peers().fence();
     fence.setControllerAnswers(contact.isAnswered());
     fence.setControllerLost(contact.isLongLost());
-    fence.withholdIfAStrangerToAll(
-        node.id(), () -> logs.summaries().stream().allMatch(LogSummary::isEmpty));
+    fence.withholdIfAStrangerToAll(node.id(), logs::areEmpty);
     cache.followOwnReplica();
     state.tick(now);
     heartbeats.tick(now);

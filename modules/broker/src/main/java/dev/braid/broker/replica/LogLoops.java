@@ -44,7 +44,6 @@ public final class LogLoops {
   private final Int2ObjectHashMap<LoopLink> byLog = new Int2ObjectHashMap<>();
 
   private long fences;
-  private long stateBytes;
 
   /**
    * Call it before the node's metadata or facts first change.
@@ -248,7 +247,17 @@ public final class LogLoops {
 
   /** The latest that the replicas have published, which may be a tick old. */
   public List<LogSummary> summaries() {
-    return join(links, LoopLink::summaries);
+    return join(links, it -> it.summaries.latest());
+  }
+
+  /** As old as the summaries, and far dearer. */
+  public List<NodeReport.OfReplica> replicas() {
+    return join(links, it -> it.replicas.latest());
+  }
+
+  /** Whether no replica had a log, as the loops last answered. */
+  public boolean areEmpty() {
+    return links.stream().allMatch(it -> it.areEmpty.latest());
   }
 
   /**
@@ -289,9 +298,7 @@ public final class LogLoops {
    * the loops last answered, and they are asked again.
    */
   public long stateBytes() {
-    askAll(
-        it -> it.reports.stateBytes(), all -> stateBytes = all.stream().mapToLong(it -> it).sum());
-    return stateBytes;
+    return links.stream().mapToLong(it -> it.stateBytes.latest()).sum();
   }
 
   public void askForReport(Consumer<LogReport> done) {

@@ -11,6 +11,7 @@ import dev.braid.broker.cluster.Outbox;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.Marks;
 import dev.braid.protocol.codec.ClusterFormat;
+import dev.braid.protocol.model.NodeReport;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -40,8 +41,11 @@ final class LoopLink {
   // The node's.
   private int formatToldToLoop;
   private int unheardFences;
-  private List<LogSummary> summaries = List.of();
-  private boolean awaitsSummaries;
+  final Published<List<LogSummary>> summaries = new Published<>(LoopReports::summaries, List.of());
+  final Published<List<NodeReport.OfReplica>> replicas =
+      new Published<>(LoopReports::replicas, List.of());
+  final Published<Boolean> areEmpty = new Published<>(LoopReports::areEmpty, false);
+  final Published<Long> stateBytes = new Published<>(LoopReports::stateBytes, 0L);
 
   // The loop's.
   private int formatToldToNode;
@@ -137,26 +141,15 @@ final class LoopLink {
     return host.clients().apply(client);
   }
 
-  /** The last that the loop has published. It is asked for more, unless it is yet to answer. */
-  List<LogSummary> summaries() {
-    if (!awaitsSummaries) {
-      awaitsSummaries = true;
-      ask(
-          it -> it.reports.summaries(),
-          latest -> {
-            awaitsSummaries = false;
-            summaries = latest;
-          });
-    }
-    return summaries;
-  }
-
   /** It follows the statuses that were read before it, so a worker's silence is the node's view. */
   void tick() {
     if (!isNodesOwn) {
       int era = node.clock().era();
       long offsetMillis = node.clock().offsetMillis();
       post(() -> loopsClock.set(era, offsetMillis));
+      // These are read too seldom to stay fresh by that.
+      replicas.askAgain();
+      areEmpty.askAgain();
     }
     long clientWaitNanos = node.loop().clientWaitNanos();
     tell(it -> it.tick(clientWaitNanos));
@@ -195,6 +188,36 @@ final class LoopLink {
             node.marks().hit("node.late_frame_dropped");
           }
         });
+  }
+
+  /** The loop's last answer to one question. */
+  final class Published<T> {
+    private final Function<LoopReports, T> question;
+    private T last;
+    private boolean awaited;
+
+    private Published(Function<LoopReports, T> question, T first) {
+      this.question = question;
+      this.last = first;
+    }
+
+    /** The node's own loop answers at once. Another's answer will serve the next call. */
+    T latest() {
+      askAgain();
+      return last;
+    }
+
+    private void askAgain() {
+      if (!awaited) {
+        awaited = true;
+        ask(
+            it -> question.apply(it.reports),
+            answer -> {
+              awaited = false;
+              last = answer;
+            });
+      }
+    }
   }
 
   private final class ToNode implements Outbox {

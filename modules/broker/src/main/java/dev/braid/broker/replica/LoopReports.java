@@ -38,13 +38,23 @@ final class LoopReports {
   private LogSummary summaryOf(HostedLog log) {
     Replica replica = log.replica;
     return new LogSummary(
-        replica.report(),
-        replica.isOpen(),
+        replica.appliedIndex(),
         replica.isServing(),
         replica.isIdle(),
         replica.voters(),
         Optional.ofNullable(logs.leaderOf(log.id))
             .map(it -> new LogSummary.Lead(it.delayMillis(), it.isSlowForItsLoad())));
+  }
+
+  List<NodeReport.OfReplica> replicas() {
+    return logs.all().map(it -> it.replica.report()).toList();
+  }
+
+  /** Whether each has read its folder, and found no log. One that is shut is reading it again. */
+  boolean areEmpty() {
+    return logs.all()
+        .allMatch(
+            it -> !it.replica.isOpen() && it.replica.report().role() != NodeReport.Role.RECOVERING);
   }
 
   LogNews news(long diskHungNanos) {
@@ -120,7 +130,7 @@ final class LoopReports {
 
   LogReport report() {
     return new LogReport(
-        logs.all().map(it -> it.replica.report()).toList(),
+        replicas(),
         logs.leaders().flatMap(Leader::report).toList(),
         quotas(),
         workers.get(),
