@@ -18,13 +18,15 @@ import dev.braid.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log goes back to before a change of the catalog, and serves while the controller is frozen. */
 class RolledBackCatalogTest {
   private static final TopicSettings LONG = TopicSettings.DEFAULT.withSplitting(false);
 
-  private final SimCluster cluster = SimCluster.launch(World.scripted(), 5, 1, Tuning.DEFAULT);
-  private final World world = cluster.world();
+  private SimCluster cluster = SimCluster.launch(World.scripted(), 5, 1, Tuning.DEFAULT);
+  private World world = cluster.world();
   private SimGroup group;
 
   @Test
@@ -50,6 +52,16 @@ class RolledBackCatalogTest {
     cluster.worker(group);
     world.runFor(10 * SECOND);
     assertThat(group.handled()).contains(sent);
+  }
+
+  /** The log's node may get a directory that has the group, and not yet its confirmation. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {2, 3, 4, 5, 7, 12, 18})
+  void norDoesItWhicheverNodeFirstTellsOfTheGroup(int seed) {
+    cluster = SimCluster.launch(World.scripted(seed), 5, 1, Tuning.DEFAULT);
+    world = cluster.world();
+
+    aGroupThatBeganAtTheEndSkipsNothingLater();
   }
 
   private Sent saveAfterLosing(TopicSettings first, Runnable change) {

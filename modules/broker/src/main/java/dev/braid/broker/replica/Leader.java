@@ -140,12 +140,12 @@ final class Leader {
   }
 
   void onMetadataChanged() {
-    housekeeper.adopt();
+    housekeeper.adopt(mayHaveAnOldCatalog);
   }
 
   private void tick() {
     long began = context.nanos();
-    housekeeper.adopt();
+    housekeeper.adopt(mayHaveAnOldCatalog);
     deliveries.tick();
     planner.tick();
     deliveries.onQueueing(delay.queueingMillis());

@@ -11,6 +11,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Arrears;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Seal;
@@ -18,6 +19,7 @@ import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Result;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -64,10 +66,11 @@ public final class Housekeeper {
   }
 
   /** Proposes the topics and groups to the log, once this node has saved a change to them. */
-  public void adopt() {
+  public void adopt(BooleanSupplier mayHaveAnOldCatalog) {
     ClusterMetadata.Image directory = saved.get();
     Command.Adopt adopted = context.lanes().catalog();
-    if (directory.catalogVersion() > Math.max(adopting, adopted.version())) {
+    if (directory.catalogVersion() > Math.max(adopting, adopted.version())
+        && !(hasAnUnsureEnd(directory) && mayHaveAnOldCatalog.getAsBoolean())) {
       adopting = directory.catalogVersion();
       List<LaneInfo> starting =
           directory.view().lanes().stream()
@@ -83,7 +86,7 @@ public final class Housekeeper {
       List<GroupInfo> groups =
           directory.view().groups().stream()
               .filter(group -> !group.isOvertaken())
-              .map(group -> wasAdoptedBefore(group, directory) ? group.neverLate() : group)
+              .map(group -> wasAdoptedBefore(group) ? group.neverLate() : group)
               .toList();
       context
           .proposals()
@@ -94,10 +97,27 @@ public final class Housekeeper {
     repair.onMetadataChanged();
   }
 
-  /** A group is confirmed once its topic's logs have it, so one that lacks it has gone back. */
-  private boolean wasAdoptedBefore(GroupInfo group, ClusterMetadata.Image directory) {
+  /**
+   * A group is confirmed once its topic's logs have it, so one that lacks it has gone back. The
+   * saved directory may be from just before that.
+   */
+  private boolean wasAdoptedBefore(GroupInfo group) {
+    return isNewOnItsLanes(group) && isConfirmed(group);
+  }
+
+  /** If the log has gone back, only the controller knows whether such a group has begun already. */
+  private boolean hasAnUnsureEnd(ClusterMetadata.Image directory) {
+    return directory.view().groups().stream()
+        .filter(it -> it.settings().startMillis() == GroupSettings.END)
+        .anyMatch(it -> isNewOnItsLanes(it) && !isConfirmed(it));
+  }
+
+  private boolean isConfirmed(GroupInfo group) {
+    return context.metadata().unconfirmed(group.topic(), group.id()).isEmpty();
+  }
+
+  private boolean isNewOnItsLanes(GroupInfo group) {
     return group.id() > context.lanes().catalog().lastId()
-        && directory.unconfirmed().stream().noneMatch(it -> it.group() == group.id())
         && context.lanes().all().stream().anyMatch(it -> it.info().topic() == group.topic());
   }
 
