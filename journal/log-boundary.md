@@ -49,7 +49,17 @@ The model leaves out epochs, which would stop some of these harms by themselves.
 
 ## Evidence
 
-All of 200 seeds keep their traces. With two late loops, 80 seeds pass.
+| check | result |
+| --- | --- |
+| Seeds, against the commit before | All 200 keep their traces |
+| The simulator's scripted tests, but for the slow ones and the hunts | All 1,991 pass |
+| Seeds with two late loops | All 300 pass. In 12, a fence dropped a frame |
+| Scripts of old, empty and cloned disks, with two late loops | 268 of 269 passed. The other found [an older loss](bugs/end-moves-before-it-is-confirmed.md), which is fixed |
+| What three simulated nodes allocate for each further message, between 1,000 and 10,000 a second | 1,723 bytes before, and 1,719 after |
+
+Nothing was timed.
+
+**A wrong guess.** The first summary held the replica's whole report, which seemed cheap. It made three idle nodes allocate 5.9 MB a second, against 4.3 before the boundary. With the report asked for apart, that was 4.6, on a later commit.
 
 ## Options that were not built
 
@@ -63,6 +73,7 @@ All of 200 seeds keep their traces. With two late loops, 80 seeds pass.
 - A `LogHost` for each: a loop, a `Disk` that calls back on it, and two queues. The queues need a limit, which must hold clients back and lose no order.
 - A `Client` that another thread may use. `LateLoop`, in the simulator, shows what it must do. Its `isWritable` should count the replies that are still queued.
 - A loop that stalls stops its node's heartbeats, as the one loop does today. Loops of lower priority may need another rule.
+- `CatalogGate` holds frames that have passed the fence, and nothing calls its `onDiskReplaced`. So one may follow a new disk's inquiry, and only epochs stop it. That was so before.
 - The heap's budget counts no copies of the metadata.
 - Logs are dealt to loops in turn, and never move. The number of loops is fixed at the start.
 
