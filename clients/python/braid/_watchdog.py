@@ -18,12 +18,16 @@ from ._cluster import Gateways, log
 _PROGRAM = f"""import sys
 sys.path[:] = sys.argv[1:]
 import signal
-signal.signal(signal.SIGINT, signal.SIG_IGN)
-signal.signal(signal.SIGTERM, signal.SIG_IGN)
+for it in signal.Signals:
+    if it.name in ("SIGINT", "SIGTERM", "SIGHUP", "SIGQUIT", "SIGUSR1", "SIGUSR2"):
+        signal.signal(it, signal.SIG_IGN)
 from {_vouchers.__name__} import serve
 serve()"""
 
 _RESTART_SECONDS = 1
+
+# One that reads nothing from a full pipe for so long is frozen. Its workers wait until then.
+_FROZEN_MILLIS = 5_000
 
 _Opening = tuple[Gateways, bytes]
 
@@ -40,6 +44,8 @@ class _Process:
         assert self._child.stdin and self._child.stdout
         self.input, self._output = self._child.stdin, self._child.stdout
         self._streams: set[int] = set()
+        if sys.platform != "win32":
+            os.set_blocking(self.input.fileno(), False)
 
     def await_ready(self) -> None:
         if not any(line.endswith(_vouchers.READY) for line in self._output):
@@ -50,7 +56,14 @@ class _Process:
         data = pickle.dumps((key, None if key in self._streams else opening, plan))
         (self._streams.add if plan else self._streams.discard)(key)
         while data:
-            data = data[os.write(self.input.fileno(), data) :]
+            data = data[self._write(data) :]
+
+    def _write(self, data: bytes) -> int:
+        for _ in range(_FROZEN_MILLIS):
+            with contextlib.suppress(BlockingIOError):
+                return os.write(self.input.fileno(), data)
+            time.sleep(0.001)
+        raise TimeoutError("it has stopped reading")
 
     def close(self) -> None:
         self._child.kill()

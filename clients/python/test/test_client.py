@@ -7,6 +7,7 @@ import logging
 import multiprocessing
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -412,6 +413,27 @@ class ClientTest(unittest.TestCase):
             producer.send(PAYMENT)
         read(self.topic, 1, CLUSTER, kill_it)
         self.assertEqual([it.returncode is not None for it in children], [True, True])
+
+    def test_a_watchdog_outlasts_signals_that_its_program_may_handle(self):
+        watchdog = braid._watchdog.watchdog
+        with watchdog.running():
+            child = watchdog._process._child
+            for name in "INT", "TERM", "HUP", "QUIT", "USR1", "USR2", "STOP":
+                os.kill(child.pid, signal.Signals["SIG" + name])
+            self.assertTrue(os.WIFSTOPPED(os.waitpid(child.pid, os.WUNTRACED)[1]))
+
+    def test_a_watchdog_that_is_frozen_is_given_up(self):
+        watchdog, opening = braid._watchdog.watchdog, (braid._cluster.Gateways(CLUSTER), b"")
+        with watchdog.running():
+            child, key = watchdog._process._child, next(watchdog.keys)
+            child.send_signal(signal.SIGSTOP)
+            was_stuck = threading.Event()
+            rescue = threading.Timer(60, lambda: (was_stuck.set(), child.kill()))
+            rescue.start()
+            while child.returncode is None:
+                watchdog.tell(key, opening, braid._vouchers.Plan())
+            rescue.cancel()
+        self.assertFalse(was_stuck.is_set())
 
     def test_a_worker_says_why_its_watchdog_cannot_start(self):
         worker = Worker(CLUSTER, self.topic, "reader", print)
