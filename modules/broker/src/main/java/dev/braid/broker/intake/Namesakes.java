@@ -44,7 +44,7 @@ final class Namesakes {
               Problem.Code.INVALID,
               "another principal has used this name, and this message may be stored already. If"
                   + " this is that producer, add 'alias NAME FORMER TOPIC' to the rules, so that it"
-                  + " keeps its name. If it is a new one, give it another name"));
+                  + " keeps its name. If it is a different one, add 'alias NAME NAME TOPIC'"));
 
   /**
    * @param highest its highest number when the new name came. No later row is being replayed

@@ -45,7 +45,7 @@ class NamesakesTest {
     NamedCopy renamed = copy("new", "new");
 
     assertThat(renamed.sendRows(5, 15)).containsOnly(UNKNOWN);
-    assertThat(renamed.complaint).contains("alias");
+    assertThat(renamed.complaint).contains("alias NAME FORMER", "alias NAME NAME");
     assertThat(copy("new", "").sendRows(5, 15)).as("with no alias").containsOnly(UNKNOWN);
     enforce(NEW, "alias new - pay*");
     assertThatAReplayGoesOn("");

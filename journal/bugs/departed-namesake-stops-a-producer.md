@@ -1,0 +1,28 @@
+# departed-namesake-stops-a-producer
+
+- Status: open
+- Class: Stops
+- Found by: a tester (a model)
+
+## How it showed
+
+Two principals each have a producer named `outbox` in one topic. One loses its rule. The other, if its numbers are lower, is then refused in each log that has not yet had a row of its own. fb4bf858 had no such check.
+
+- **Promise:** J21, that principals share no names.
+- **Trigger:** `other` stores rows from 1,000,000 in every lane, and `shop` stores its row 0. The rule of `other` is removed.
+- **Effect:** `shop` fails at its first row for another log, and again after a restart, until an operator adds `alias shop shop payments`. Nothing is lost, and the error names that remedy.
+- **Control:** while `other` keeps its rule, all 50 rows are confirmed.
+
+So a principal can take names in advance, and they stop their owners once it is revoked. By reading, names from before there were credentials do the same.
+
+## Cause
+
+`Namesakes` refuses a name that is new to a log if a namesake that may no longer produce has got as far. It compares no message there, since the namesake's copy may have expired. A log cannot ask whether another has had the name.
+
+## A fix
+
+None was built. A log could let the name go on once it finds that the namesake stored another message under that number. That would leave the rows that have expired.
+
+## Test
+
+[Its script](../../testing/repro/copies/departed-namesake-stops-a-producer).
