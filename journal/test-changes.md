@@ -1400,18 +1400,19 @@ No second reader has seen these:
 
 | test | change | verdict of a second reader |
 | --- | --- | --- |
-| The simulator's seeds (`SystemScenario.firstFormat`) | Two thirds of them began in format 4. Of those, the odd ones now begin in format 5, which every released cluster is in while it rolls. No draw changed | |
-| `LastReleaseIT` | Rolls from fb4bf858 in format 5, and not from a5a6928b in format 4 | |
-- Since [nothing is presumed](unproved-rows.md), `SkippedRowsTest`, `ProvedDuplicatesTest`, `SpareNamesTest` and `DisagreeingCopiesTest` want "unproved" where they wanted a presumed duplicate, or "unknown" under `replaying`. The test of a copy of a copy wants its gap reported, and no longer filled in. The marked tests of two limits now assert the true answers. `copies/Replay.java` goes on past an unproved row.
-## Vouchers without standbys
+| The simulator's seeds (`SystemScenario.firstFormat`) | Two thirds of them began in format 4. Of those, the odd ones now begin in format 5, which every released cluster is in while it rolls. No draw changed | As strict for each seed: every check, fault and limit stays. Format 4 now has half as many seeds, and an odd seed that once showed a bug of format 4 no longer replays it |
+| `LastReleaseIT` | Rolls from fb4bf858 in format 5, and not from a5a6928b in format 4 | As strict: only the release and its format changed. Nothing now rolls real nodes from format 4, which the manual no longer offers |
+| Named producers' simulations | Since [nothing is presumed](unproved-rows.md), `SkippedRowsTest`, `ProvedDuplicatesTest`, `SpareNamesTest` and `DisagreeingCopiesTest` want "unproved" where they wanted a presumed duplicate, or "unknown" under `replaying`. The test of a copy of a copy wants its gap reported, and no longer filled in. The marked tests of two limits now assert the true answers. `copies/Replay.java` goes on past an unproved row | As strict where a row must not be confirmed, and `fresh-skip-is-presumed-stored` is stricter. `UNPROVED` no longer shows whether the node refused the row or acknowledged it, so that rests on one test's mark, and on `lone-skip-is-presumed-stored` with the released client. Three marked tests are weaker, by design: they no longer want a conflict across logs, a conflict in format 4, or a gap filled. The guide states each |
+| Second copies | The two marked tests of named-replay-stored-again are replaced by `NamesakesTest`, whose copies claim their names under real rules, and by a test that wants the exact answers for a dropped name. `quick-restore-stops-a-replay` also fails if a handled row is stored again, and tries one failing order too | Stricter, for what they cover. They do not cover [renamed-replay-stored-again](bugs/renamed-replay-stored-again.md) or [expired-replay-stored-again](bugs/expired-replay-stored-again.md), which have their own scripts |
+| `starved-handler-has-no-standby` | It wanted exactly one standby, and could not set up without it. It now restarts, in turn, every other node to which the worker or its child has a stream. That is two restarts, so its call takes 60 s, not 40. With fb4bf858's client it still restarts the one standby, and ends with 1 | Stricter: one more restart, and the same verdict |
+| `clients/test`: standbys | It no longer wants a standby before the first call. In its place, in each language, a call that starves its client for good must be vouched for at one address, though the first seven vouchers are refused | Stricter: it starves a real worker, where the old one looked at a request |
+| `clients/test`: other vouchers | Its tests of a seek, of `unleased` and of a slow event loop stay, without `standby`. The second no longer wants a call under 100 ms vouched for, which only a standby needed. `late-starved-call-is-vouched-too-late` shows that case on real nodes | The seek's is as strict. The other two are weaker. The second passes for any slow call, and the third for a voucher that pauses for up to 1.5 s. Their scripts on real nodes held, once each: none of 28 late calls overlapped, nor any of 12 in `half-second-blocks-vouch-too-late` |
+
+## Old disks, since fb4bf858
 
 No second reader has seen these.
 
-- `starved-handler-has-no-standby` wanted exactly one standby, and could not set up without it. It now restarts, in turn, every other node to which the worker or its child has a stream. That is two restarts, so its call takes 60 s, not 40. With fb4bf858's client it still restarts the one standby, and ends with 1.
-- `clients/test` no longer wants a standby before the first call. In its place, in each language, a call that starves its client for good must be vouched for at one address, though the first seven vouchers are refused.
-- Its tests of a seek, of `unleased` and of a slow event loop stay, without `standby`. The second no longer wants a call under 100 ms vouched for, which only a standby needed. `late-starved-call-is-vouched-too-late` shows that case on real nodes.
 - `EpochsTest.aLogOutlivesALossWhileAnOldDiskCatchesUp` is unmarked. It waited for the old disk to join, which the fix forbids while the third replica is behind. It now gives that 10 s, and still requires it if the third is in sync.
 - `LostLineageTest.aSurvivingChildLearnsWhereItsReopenedParentEnded` wanted one fix that was not built. Its successor has the same rollback, lets retention pass, and wants the parent itself to give its new end and stamps. `RetiredLaneTest` shows that a bookmark is then refused.
 - The check's `restores` now wants health to be degraded once a newer folder's node has stopped, and then dismisses that folder, as an operator must.
 - `PledgeTest.assertThatNothingIsLost` read the topic, and only then listed the saved sends. So one that was saved during the read counted as lost, which a shift of 100 ms in an election brought out. It now lists them first, and reads again until no more have been saved.
-- The two marked tests of named-replay-stored-again are replaced by `NamesakesTest`, whose copies claim their names under real rules, and by a test that wants the exact answers for a dropped name. `quick-restore-stops-a-replay` also fails if a handled row is stored again, and tries one failing order too.
