@@ -83,6 +83,14 @@ class MisuseTest {
         .isThrownBy(() -> WorkerOptions.DEFAULT.withHandlerTimeout(Duration.ZERO));
   }
 
+  /** What it committed would never reach the copy. */
+  @Test
+  void aWorkerMayNotJoinThePartitionCopiers() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> braid.worker("payments", ".partitions", delivery -> {}))
+        .withMessageContaining("partitioned copy");
+  }
+
   /** Runs it on the client's thread, as a send fails. */
   private void inACallback(Runnable action) {
     Producer bait = braid.producer("payments", ONE_AT_A_TIME);

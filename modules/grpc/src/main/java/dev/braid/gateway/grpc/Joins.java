@@ -9,6 +9,7 @@ import dev.braid.client.core.worker.WorkerCore;
 import dev.braid.gateway.grpc.v1.Binding;
 import dev.braid.gateway.grpc.v1.ConsumeRequest;
 import dev.braid.protocol.model.GroupSettings;
+import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.port.Clock;
 
 /** Checks what a worker asks for, and fills in the defaults. */
@@ -21,6 +22,7 @@ final class Joins {
   private Joins() {}
 
   static WorkerCore.Spec specOf(ConsumeRequest.Join join, long workerId) {
+    Partitioning.requireOpenToWorkers(join.getGroup());
     return new WorkerCore.Spec(
         workerId,
         name(join.getWorkerName(), "worker_name", 0),

@@ -19,6 +19,14 @@ public record Partitioning(int source, Partitioner by, boolean begun) {
 
   public static final String TAKES_NO_SENDS = "the topic is a partitioned copy: send to its source";
 
+  /** Throws {@link IllegalArgumentException} for the copiers' group: the copy would have a gap. */
+  public static void requireOpenToWorkers(String group) {
+    if (group.equals(COPIERS)) {
+      throw new IllegalArgumentException(
+          "group " + COPIERS + " is only for the copiers of a partitioned copy: choose another");
+    }
+  }
+
   /** Which partition one of a copy's lanes is. */
   public static int indexOf(LaneInfo lane, int partitions) {
     return Range.startingLaneAt(lane.place().start(), partitions);
