@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.Tag;
@@ -65,24 +66,62 @@ class LaterHistoryTest {
 
   @Test
   void andInFormat4ThoughTheLeaderIsSlowToAnswer() {
-    start(3, Format.FIRST_ROLLING);
-    int[] lost = {0};
-    cluster.aim().atPeerFrame(it -> isAComparison(it.bytes()) && lost[0]++ < 3).always().drop();
+    startWithSlowComparisons();
 
     loseAndFindAgain(
         Third.DOWN,
         200,
-        two -> { // They forget their old entries, which would show the fork at once.
-          two.forEach(it -> it.machine().kill());
-          two.forEach(SimNode::start);
-          world.runFor(2 * SECOND);
-          two.forEach(cluster.admin()::vouch);
+        two -> {
+          forgetOldEntries(two);
           send(1);
         });
   }
 
-  private static boolean isAComparison(byte[] frame) {
-    return frame[0] == PeerMessage.ReadToCompare.class.getAnnotation(Tag.class).value();
+  @Test
+  @KnownBug(value = "unlisted-leader-refills-a-later-history", failure = "all that was saved")
+  void andThoughTheDirectoryHasYetToListThatLeader() {
+    startWithSlowComparisons();
+    SimNode third = cluster.nodes().getLast();
+
+    loseAndFindAgain(
+        Third.DOWN,
+        200,
+        two -> {
+          long until = world.now() + 13 * SECOND;
+          cluster
+              .aim()
+              .atPeerFrame(
+                  it ->
+                      world.now() < until
+                          && it.from() != third.machine()
+                          && is(PeerMessage.Heartbeat.class, it.bytes()))
+              .always()
+              .drop();
+          forgetOldEntries(two);
+          world.runFor(3 * SECOND);
+        });
+  }
+
+  private void startWithSlowComparisons() {
+    start(3, Format.FIRST_ROLLING);
+    int[] lost = {0};
+    cluster
+        .aim()
+        .atPeerFrame(it -> is(PeerMessage.ReadToCompare.class, it.bytes()) && lost[0]++ < 3)
+        .always()
+        .drop();
+  }
+
+  /** Those would show the fork at once. */
+  private void forgetOldEntries(List<SimNode> two) {
+    two.forEach(it -> it.machine().kill());
+    two.forEach(SimNode::start);
+    world.runFor(2 * SECOND);
+    two.forEach(cluster.admin()::vouch);
+  }
+
+  private static boolean is(Class<? extends PeerMessage> type, byte[] frame) {
+    return frame[0] == type.getAnnotation(Tag.class).value();
   }
 
   private void loseAndFindAgain(Third fate, int sends, Consumer<List<SimNode>> meanwhile) {

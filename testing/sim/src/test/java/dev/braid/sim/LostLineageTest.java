@@ -5,6 +5,8 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
+import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Position;
@@ -34,14 +36,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A log on the controller's three nodes loses seals and births along with the controller. */
 @Tag("slow")
 class LostLineageTest {
-  private final SimCluster cluster = SimCluster.launch(World.scripted(), 7, 1, Tuning.DEFAULT);
-  private final SimAdmin admin = cluster.admin();
-  private final List<SimNode> others = List.copyOf(cluster.nodes().subList(3, 7));
+  private SimCluster cluster;
+  private SimAdmin admin;
+  private List<SimNode> others;
   private Rollback rollback;
   private int forgetful;
 
   @BeforeEach
   void takeSnapshots() {
+    takeSnapshotsIn(Format.CURRENT);
+  }
+
+  private void takeSnapshotsIn(int format) {
+    cluster = SimCluster.launch(World.scripted(), 7, 1, Tuning.DEFAULT, format);
+    admin = cluster.admin();
+    others = List.copyOf(cluster.nodes().subList(3, 7));
     cluster.awaitWhole();
     admin.createTopic("orders", 14, TopicSettings.DEFAULT.withSplitting(false));
     forgetful =
@@ -119,7 +128,8 @@ class LostLineageTest {
     admin.call(new Operation.AlterTopic("orders", brief), Result.Done.class);
     cluster.world().runFor(Tuning.DEFAULT.producerWindowMillis() * 3 * MILLISECOND);
 
-    assertThat(admin.view().lanes()).contains(lane).doesNotContain(child, grandchild);
+    assertThat(admin.view().lanes()).as("the listed lanes").contains(lane);
+    assertThat(admin.view().lanes()).doesNotContain(child, grandchild);
     LaneExtent kept = extentOf(lane);
     assertThat(List.of(kept.start(), kept.end())).containsOnly(parent.end());
     assertThat(kept.history()).isEqualTo(parent.history());
@@ -130,6 +140,13 @@ class LostLineageTest {
     List<Sent> sends = IntStream.range(0, 200).mapToObj(i -> producer.send("k" + i, "")).toList();
     cluster.await("all is saved", () -> sends.stream().allMatch(Sent::isSaved));
     cluster.await(Promise.SAVED, group::hasCaughtUp, group::debt);
+  }
+
+  @Test
+  @KnownBug(value = "reopened-lane-expires-before-the-upgrade", failure = "the listed lanes")
+  void andInFormat5() {
+    takeSnapshotsIn(5);
+    aReopenedParentOutlastsItsMessagesAndItsSurvivingChild();
   }
 
   @Test
