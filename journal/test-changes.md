@@ -1413,9 +1413,7 @@ No second reader has seen these:
 
 ## Old disks, since fb4bf858
 
-No second reader has seen these.
-
-- `EpochsTest.aLogOutlivesALossWhileAnOldDiskCatchesUp` is unmarked. It waited for the old disk to join, which the fix forbids while the third replica is behind. It now gives that 10 s, and still requires it if the third is in sync.
-- `LostLineageTest.aSurvivingChildLearnsWhereItsReopenedParentEnded` wanted one fix that was not built. Its successor has the same rollback, lets retention pass, and wants the parent itself to give its new end and stamps. `RetiredLaneTest` shows that a bookmark is then refused.
-- The check's `restores` now wants health to be degraded once a newer folder's node has stopped, and then dismisses that folder, as an operator must.
-- `PledgeTest.assertThatNothingIsLost` read the topic, and only then listed the saved sends. So one that was saved during the read counted as lost, which a shift of 100 ms in an election brought out. It now lists them first, and reads again until no more have been saved.
+- `EpochsTest.aLogOutlivesALossWhileAnOldDiskCatchesUp` is unmarked. It waited for the old disk to join, which the fix forbids while the third replica is behind. It now gives that 10 s, and still requires it if the third is in sync. **Second reader:** As strict. The faults and the final write are the same, and an old disk that joins too soon still meets the leader's loss. `theOldDiskJoinsOnceTheThirdHasCaughtUp` shows that the wait ends.
+- `LostLineageTest.aSurvivingChildLearnsWhereItsReopenedParentEnded` wanted one fix that was not built. Its successor has the same rollback, lets retention pass, and wants the parent itself to give its new end and stamps. `RetiredLaneTest` shows that a bookmark is then refused. **Second reader:** As strict in format 6, though no one test takes a bookmark through a real rollback. The old mark also stood for format 5, which keeps the bug, so `andInFormat5` is now marked. It, and a marked test in `LaterHistoryTest`, share the set-up of older tests, whose steps and assertions are unchanged.
+- The check's `restores` now wants health to be degraded once a newer folder's node has stopped, and then dismisses that folder, as an operator must. **Second reader:** Stricter. For node 5 the new fact cannot fail, since the killed leader is still down; but the dismissal fails unless the folder is listed. The same steps passed on real processes with no load.
+- `PledgeTest.assertThatNothingIsLost` read the topic, and only then listed the saved sends. So one that was saved during the read counted as lost, which a shift of 100 ms in an election brought out. It now lists them first, and reads again until no more have been saved. **Second reader:** As strict. Its last read must hold every send that was saved by the end of that read, which is the old assertion.
