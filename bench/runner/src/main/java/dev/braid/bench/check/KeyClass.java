@@ -5,6 +5,7 @@ import java.util.Locale;
 /** What a message's key has to do with the sale. Latency is judged for each class apart. */
 public enum KeyClass {
   HOT,
+  LARGEST,
   LANE_MATES,
   NEW_NEIGHBOURS,
   OTHERS,

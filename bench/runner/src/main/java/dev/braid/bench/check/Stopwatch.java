@@ -49,6 +49,8 @@ final class Stopwatch {
         key -> {
           if (key < hot.size()) {
             return KeyClass.HOT;
+          } else if (key == hot.size() && timeline.workload().traffic().zipf() > 0) {
+            return KeyClass.LARGEST;
           } else if (shared.stream().anyMatch(keys.get(key)::overlaps)) {
             return KeyClass.LANE_MATES;
           }
@@ -87,6 +89,10 @@ final class Stopwatch {
    */
   void delivery(Send send, long position, int group, Sighting first, List<Sighting> slowCalls) {
     long at = first == null ? Time.NEVER : first.at();
+    if (first != null && at >= 0) {
+      long late = at - send.settled() > Time.SECOND ? 1 : 0;
+      tally.add(new Tally.Handled(group, (int) (at / Time.SECOND), 1, late));
+    }
     boolean excused = false;
     for (Sighting call : slowCalls) {
       excused |= call.group() == group && send.scheduled() < call.until() && at > call.at();

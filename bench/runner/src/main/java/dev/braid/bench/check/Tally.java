@@ -63,6 +63,20 @@ public final class Tally {
 
   record GroupLane(int group, long lane) {}
 
+  /**
+   * A group's first deliveries in one second.
+   *
+   * @param late how many of them had been saved for over a second
+   */
+  public record Handled(int group, int second, long messages, long late) {}
+
+  private record GroupSecond(int group, int second) {}
+
+  private static final class Counts {
+    final LongAdder messages = new LongAdder();
+    final LongAdder late = new LongAdder();
+  }
+
   record Filled(Cell cell, Latencies latencies) {}
 
   /** A tally in the form in which it travels. */
@@ -71,6 +85,7 @@ public final class Tally {
       Map<Violation, List<String>> examples,
       Map<Count, Long> counts,
       List<Filled> cells,
+      List<Handled> handled,
       List<Reading> readings,
       Map<Integer, Long> drainedAt,
       Latencies lag,
@@ -80,6 +95,7 @@ public final class Tally {
   private final Map<Violation, List<String>> examples = new EnumMap<>(Violation.class);
   private final Map<Count, LongAdder> counts = new EnumMap<>(Count.class);
   private final Map<Cell, Latencies> cells = new ConcurrentHashMap<>();
+  private final Map<GroupSecond, Counts> handled = new ConcurrentHashMap<>();
   private final Map<GroupLane, Reading> readings = new ConcurrentHashMap<>();
   private final Map<Integer, Long> drainedAt = new ConcurrentHashMap<>();
   private final Map<Backlog, Long> excusedUntil = new ConcurrentHashMap<>();
@@ -114,6 +130,25 @@ public final class Tally {
   Latencies cell(Cell cell) {
     Latencies known = cells.get(cell);
     return known != null ? known : cells.computeIfAbsent(cell, _ -> new Latencies());
+  }
+
+  void add(Handled more) {
+    Counts sums =
+        handled.computeIfAbsent(new GroupSecond(more.group, more.second), _ -> new Counts());
+    sums.messages.add(more.messages);
+    sums.late.add(more.late);
+  }
+
+  public List<Handled> handled() {
+    return handled.entrySet().stream()
+        .map(
+            it ->
+                new Handled(
+                    it.getKey().group,
+                    it.getKey().second,
+                    it.getValue().messages.sum(),
+                    it.getValue().late.sum()))
+        .toList();
   }
 
   void read(Reading reading) {
@@ -188,6 +223,7 @@ public final class Tally {
         cells.entrySet().stream()
             .map(entry -> new Filled(entry.getKey(), entry.getValue()))
             .toList(),
+        handled(),
         List.copyOf(readings.values()),
         drainedAt,
         lag,
@@ -199,6 +235,7 @@ public final class Tally {
     part.examples().forEach((kind, texts) -> texts.forEach(text -> explain(kind, () -> text)));
     part.counts().forEach(this::add);
     part.cells().forEach(filled -> cell(filled.cell()).add(filled.latencies()));
+    part.handled().forEach(this::add);
     part.readings().forEach(this::read);
     part.drainedAt().forEach(this::backlogRead);
     lag.add(part.lag());

@@ -25,6 +25,8 @@ public final class Page {
           "#d55e00",
           KeyClass.LANE_MATES,
           "#0072b2",
+          KeyClass.LARGEST,
+          "#56b4e9",
           KeyClass.NEW_NEIGHBOURS,
           "#009e73",
           KeyClass.OTHERS,

@@ -61,6 +61,7 @@ public final class Report {
     json.putNull("passed").putNull("safe").putNull("brief").putNull("timely");
     addViolations();
     addLatencies();
+    put(json, "busy_in_backlog_percent", BusyShare.percent(timeline.workload(), tally.handled()));
     addCounts();
     addLanes();
     addCosts();

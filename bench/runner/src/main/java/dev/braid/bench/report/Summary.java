@@ -53,7 +53,7 @@ public final class Summary {
 
             other keys' p99: {quiet_median_second_p99_ms} ms in a typical second, {quiet_worst_second_p99_ms} ms in the worst, {quiet_sale_p99_ms} ms over the sale, {quiet_seconds_over_50ms} seconds over 50 ms
             longest wait for an ack {longest_ack_wait_ms} ms, or {longest_write_ms} with the warm-up and outages; generator lag p99 {generator_lag_p99_ms} ms
-            hot key recovered in {hot_recovered_s} s; backlog drained in {backlog_drain_s} s, caught up in {caught_up_s} s; clock error {clock_error_ms} ms
+            hot key recovered in {hot_recovered_s} s; backlog drained in {backlog_drain_s} s, caught up in {caught_up_s} s, with workers {busy_in_backlog_percent}% busy; clock error {clock_error_ms} ms
             lanes {lanes.start} -> {lanes.peak} -> {lanes.end}: {lanes.splits} splits, {lanes.deepest} deep, {lanes.merges} merges, {lanes.seals} seals; {redirects} redirects, {map_fetches} map fetches
             CPU s per million: brokers {broker_cpu_s_per_million}, clients {client_cpu_s_per_million}; {packets_per_message} packets a message; disk per payload byte {disk_bytes_per_payload_byte}; broker RSS {broker_rss_peak_mb} MB
             noise in its worst second: {noise.stolen_cpu_percent.worst_second}% of CPU stolen, scheduling delay {noise.scheduling_delay_ms.worst_second} ms, fsync {noise.fsync_ms.worst_second} ms

@@ -39,7 +39,7 @@ public final class WorkloadFile {
   private static final Pattern FIGURES =
       Pattern.compile(
           "violations\\.(lost|phantom|reordered|gaps|stored_twice|changed_id|child_before_parent|unowned_ranges|handled_at_once)"
-              + "|classes\\.(hot|lane_mates|new_neighbours|others|excused)\\.(ack|delivery)"
+              + "|classes\\.(hot|lane_mates|largest|new_neighbours|others|excused)\\.(ack|delivery)"
               + "\\.(count|(p50|p99|p999|max|worst_second_p99)_ms|over_50ms_share)"
               + "|lanes\\.(start|peak|end|splits|merges|seals|deepest)"
               + "|sent|acked|failed|delivered|redelivered|map_fetches|redirects|quiet_seconds_over_50ms|packets_per_message"
