@@ -1417,3 +1417,11 @@ No second reader has seen these:
 - `LostLineageTest.aSurvivingChildLearnsWhereItsReopenedParentEnded` wanted one fix that was not built. Its successor has the same rollback, lets retention pass, and wants the parent itself to give its new end and stamps. `RetiredLaneTest` shows that a bookmark is then refused. **Second reader:** As strict in format 6, though no one test takes a bookmark through a real rollback. The old mark also stood for format 5, which keeps the bug, so `andInFormat5` is now marked. It, and a marked test in `LaterHistoryTest`, share the set-up of older tests, whose steps and assertions are unchanged.
 - The check's `restores` now wants health to be degraded once a newer folder's node has stopped, and then dismisses that folder, as an operator must. **Second reader:** Stricter. For node 5 the new fact cannot fail, since the killed leader is still down; but the dismissal fails unless the folder is listed. The same steps passed on real processes with no load.
 - `PledgeTest.assertThatNothingIsLost` read the topic, and only then listed the saved sends. So one that was saved during the read counted as lost, which a shift of 100 ms in an election brought out. It now lists them first, and reads again until no more have been saved. **Second reader:** As strict. Its last read must hold every send that was saved by the end of that read, which is the old assertion.
+
+## Surges
+
+No second reader has seen these.
+
+- The marks of `sale-in-a-new-lane` and `sale-waits-beside-slow-disks` now accept a pass. Both depend on the seed, as their pages say, and passed once leases had changed their traces. Neither bug is fixed, and nothing else in the tests changed.
+- The scorecard and the benchmark judge the largest other key by itself, which is stricter.
+- `ReliefTest.nothingMovesWhenEveryBrokerIsAsFull` is unchanged, but fails on about one seed in six, both before and after surges: a full log sheds to another. It failed on its own seed on one build. That has not been traced.

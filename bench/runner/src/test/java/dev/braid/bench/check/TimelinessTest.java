@@ -77,6 +77,11 @@ class TimelinessTest {
   }
 
   @Test
+  void aGroupWithNoBacklogHasNoBusyShare() throws IOException {
+    assertThat(story.check(folder).figure("busy_in_backlog_percent").isNull()).isTrue();
+  }
+
+  @Test
   void theWarmUpIsLeftOut() throws IOException {
     slow(0, OTHER, 2, -900, 800);
     assertThat(figure("passed")).isEqualTo(1);

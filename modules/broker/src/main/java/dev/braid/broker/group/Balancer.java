@@ -32,7 +32,7 @@ final class Balancer {
   private static final long BEHIND_NANOS = 300 * Clock.MILLISECOND;
 
   /** So far behind that even busy workers should share it. */
-  private static final long FAR_BEHIND_NANOS = 3 * Clock.SECOND;
+  static final long FAR_BEHIND_NANOS = 3 * Clock.SECOND;
 
   private static final long PIECE_NANOS = 100 * Clock.MILLISECOND;
   private static final long CAUGHT_UP_NANOS = 5 * Clock.MILLISECOND;
@@ -208,14 +208,17 @@ final class Balancer {
   List<Command.Reader> allot(LaneDelivery parent, Range range, double messagesPerSecond) {
     GroupMembers members = parent.members();
     double load = messagesPerSecond * members.costNanos() / Clock.SECOND;
-    int most = range.isWithinOneKey() ? Math.clamp(members.spareWorkers(), 1, MAX_SLICES) : 1;
+    Traffic traffic = range.isWithinOneKey() ? Traffic.SURGE : Traffic.USUAL;
+    int most =
+        range.isWithinOneKey() ? Math.clamp(members.spareWorkers(traffic), 1, MAX_SLICES) : 1;
     return Cuts.evenly(range, Math.min(piecesFor(load), most)).stream()
         .map(
             piece ->
                 new Command.Reader(
                     parent.group.id(),
                     piece.range(),
-                    members.give(load * piece.share(), piece.range().start() + context.log(), 0)))
+                    members.give(
+                        traffic, load * piece.share(), piece.range().start() + context.log(), 0)))
         .toList();
   }
 
@@ -278,6 +281,7 @@ final class Balancer {
 
   /** It has no helper, or cannot be divided among any. */
   private void onUncut(LaneDelivery delivery, SliceSender sender, long[] sample) {
+    Traffic traffic = sender.traffic();
     List<Long> children = childStartsIn(delivery, sender);
     if (!children.isEmpty()) {
       List<Cuts.Piece> pieces = Cuts.of(sender.range, sample, 1, children);
@@ -287,12 +291,12 @@ final class Balancer {
     } else if (isCrowdedOut(sender) && context.node().host().random().nextBoolean()) {
       // By chance, or two backlogs of one worker would move together for ever.
       helpers(delivery, List.of(sender)).stream()
-          .filter(helper -> helper.busy() < PIECE_LOAD)
+          .filter(helper -> helper.fullFor(traffic).busy() < PIECE_LOAD)
           .findFirst()
           .ifPresent(
               helper -> {
-                sender.member().promise(0, -1, context.nanos());
-                helper.promise(1, 1, context.nanos());
+                sender.member().promise(traffic, 0, -1, context.nanos());
+                helper.promise(traffic, 1, 1, context.nanos());
                 context.mark("group.backlog_moved");
                 delivery.move(sender, helper.id());
               });
@@ -307,8 +311,8 @@ final class Balancer {
     Member member = sender.member();
     long age = context.nanos() - sender.createdAt;
     return member != null
-        && member.slices() > 1
-        && member.load() >= 1
+        && member.fullFor(sender.traffic()).slices() > 1
+        && member.fullFor(sender.traffic()).load() >= 1
         && sender.workNanos() > FAR_BEHIND_NANOS
         && age > SETTLE_NANOS
         && (sender.handled() - sender.firstOffset) * sender.share.value() * member.costNanos()
@@ -327,7 +331,7 @@ final class Balancer {
     if (!mayCut(delivery, sender)) {
       return false;
     }
-    sender.member().promise(-loadOf(sender) / 2, 0, context.nanos());
+    sender.member().promise(sender.traffic(), -loadOf(sender) / 2, 0, context.nanos());
     sample(
         delivery,
         List.of(sender),
@@ -409,7 +413,7 @@ final class Balancer {
     List<Cuts.Piece> byWeight =
         pieces.stream().sorted(Comparator.comparingDouble(Cuts.Piece::share).reversed()).toList();
     double load = workOf(sender) > BEHIND_NANOS ? 1 : loadOf(sender) / ways;
-    helpers.forEach(helper -> helper.promise(load, 1, context.nanos()));
+    helpers.forEach(helper -> helper.promise(sender.traffic(), load, 1, context.nanos()));
     context.mark("group.sliced");
     delivery.replace(
         sender,
@@ -425,14 +429,26 @@ final class Balancer {
             .filter(other -> workOf(other) > PIECE_NANOS || behind.contains(other))
             .map(other -> other.worker)
             .collect(Collectors.toSet());
-    boolean anyone = behind.stream().anyMatch(sender -> sender.workNanos() > FAR_BEHIND_NANOS);
+    boolean isAnyUsual = behind.stream().anyMatch(sender -> sender.traffic() == Traffic.USUAL);
+    Traffic traffic = isAnyUsual ? Traffic.USUAL : Traffic.SURGE;
+    double below = helpsBelow(traffic, behind);
     List<Member> helpers =
         delivery.members().live().stream()
-            .filter(member -> !occupied.contains(member.id()) && (anyone || member.busy() < IDLE))
+            .filter(
+                member -> !occupied.contains(member.id()) && member.fullFor(traffic).busy() < below)
             .collect(Collectors.toCollection(ArrayList::new));
     // Other leaders are choosing too, and must not all choose the same.
     Collections.shuffle(helpers, context.node().host().random());
-    helpers.sort(Comparator.comparingInt(member -> (int) (3 * member.busy())));
+    helpers.sort(Comparator.comparingInt(member -> (int) (3 * member.fullFor(traffic).busy())));
     return helpers;
+  }
+
+  /** A surge gets only what is left, so a worker that is full has nothing for it. */
+  private static double helpsBelow(Traffic traffic, List<SliceSender> behind) {
+    long work = behind.stream().mapToLong(SliceSender::workNanos).max().orElse(0);
+    if (traffic == Traffic.SURGE) {
+      return work > BEHIND_NANOS ? Rebalancer.FULL : IDLE;
+    }
+    return work > FAR_BEHIND_NANOS ? Double.POSITIVE_INFINITY : IDLE;
   }
 }

@@ -8,6 +8,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Arrears;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.lead.Trace;
+import dev.braid.broker.load.Meters;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Range;
@@ -32,7 +33,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** All the reading of one log's lanes, for one term. */
@@ -55,6 +55,7 @@ public final class DeliveryManager {
   private final WorkerRegistry registry;
   private final ParentGate gate;
   private final Balancer balancer;
+  private final SurgeSlices surges;
   private final Rebalancer rebalancer;
   private final Recalls recalls;
   private final LeaseRenewer leases;
@@ -71,17 +72,15 @@ public final class DeliveryManager {
   private long commitAt;
 
   public DeliveryManager(
-      LeaderContext context,
-      WorkerRegistry registry,
-      ToDoubleFunction<Lane> messagesPerSecond,
-      Executor afterProofOfLead) {
+      LeaderContext context, WorkerRegistry registry, Meters meters, Executor afterProofOfLead) {
     this.context = context;
     this.registry = registry;
     this.gate = new ParentGate(context, this::deliveryOf);
     this.recalls = new Recalls(context, registry);
     this.throttle = new BacklogThrottle(context);
     this.deadLetterTopics = new DeadLetterTopics(context);
-    this.balancer = new Balancer(context, messagesPerSecond);
+    this.balancer = new Balancer(context, meters::messagesPerSecond);
+    this.surges = new SurgeSlices(context, meters.surges());
     this.rebalancer = new Rebalancer(context, balancer);
     this.leases = new LeaseRenewer(context, balancer, frontier, afterProofOfLead);
   }
@@ -217,6 +216,7 @@ public final class DeliveryManager {
     leases.renewAtNextCommit();
     for (LaneDelivery delivery : frontier.active()) {
       gate.ask(delivery);
+      surges.review(delivery);
       delivery.senders().stream().filter(delivery::isDone).forEach(delivery::commit);
       balancer.replaceUnknownWorkers(delivery);
     }
@@ -233,6 +233,7 @@ public final class DeliveryManager {
       delivery.senders().forEach(SliceSender::watchWorker);
       gate.ask(delivery);
       gate.passIfStuck(delivery);
+      surges.review(delivery);
       balancer.tend(delivery);
       delivery.lag.tick();
       delivery.chase();
@@ -367,10 +368,8 @@ public final class DeliveryManager {
   }
 
   public void onWasRead(PeerMessage.WasRead read) {
-    LaneDelivery delivery = deliveryOf(read.lane(), read.group());
-    if (delivery != null) {
-      delivery.backlog.onWasRead(read);
-    }
+    Optional.ofNullable(deliveryOf(read.lane(), read.group()))
+        .ifPresent(delivery -> delivery.backlog.onWasRead(read));
   }
 
   /**
@@ -380,9 +379,10 @@ public final class DeliveryManager {
     Readers slowest = Readers.NONE;
     for (LaneDelivery delivery : deliveriesOf(lane.id())) {
       GroupMembers members = delivery.members();
+      int spare = delivery.groupLane.spareWorkers();
       if (members.lastingCostNanos() > slowest.costNanos()
-          && (!ifHelped || (members.couldRead(extraLanes(lane)) && !delivery.isStuck()))) {
-        slowest = new Readers(members.lastingCostNanos(), members.spareWorkers());
+          && (!ifHelped || (members.couldRead(spare, extraLanes(lane)) && !delivery.isStuck()))) {
+        slowest = new Readers(members.lastingCostNanos(), spare);
       }
     }
     return slowest;

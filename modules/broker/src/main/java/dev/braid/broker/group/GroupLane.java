@@ -32,6 +32,10 @@ final class GroupLane {
   final PageReader reader;
   final TimeSearch start;
   final DeliveryTraces traces;
+
+  /** See {@link SurgeSlices}. */
+  boolean hasSurge;
+
   private final LeaderContext context;
   private final WorkerRegistry registry;
   private final DeadLetterTopics topics;
@@ -51,6 +55,17 @@ final class GroupLane {
     this.reader = new PageReader(context.replica());
     this.start = new TimeSearch(reader, lane, sinceMillis);
     this.traces = new DeliveryTraces(context);
+  }
+
+  /** Several keys together are never a surge. */
+  Traffic trafficIn(Range range) {
+    return hasSurge && range.isWithinOneKey() ? Traffic.SURGE : Traffic.USUAL;
+  }
+
+  /** How many workers could take more of it. None, if a seal would put others behind its surge. */
+  int spareWorkers() {
+    Range range = lane.info().range();
+    return hasSurge && !range.isWithinOneKey() ? 0 : members().spareWorkers(trafficIn(range));
   }
 
   GroupMembers members() {

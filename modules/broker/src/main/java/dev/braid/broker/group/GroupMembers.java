@@ -7,6 +7,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Request;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +38,7 @@ public final class GroupMembers {
   private final RecentMinimum lastingCost = new RecentMinimum();
   private List<Member> live = List.of();
   private long costNanos;
-  private int spareWorkers;
+  private final Map<Traffic, Integer> spareWorkers = new EnumMap<>(Traffic.class);
   private double size;
   private boolean anySucceeds;
   private long refreshAt;
@@ -135,17 +136,17 @@ public final class GroupMembers {
     return lastingCost.value();
   }
 
-  int spareWorkers() {
+  int spareWorkers(Traffic traffic) {
     refresh();
-    return spareWorkers;
+    return spareWorkers.get(traffic);
   }
 
   /**
    * Whether a topic that has this many lanes beyond its starting ones would be read faster with
    * more.
    */
-  boolean couldRead(int extraLanes) {
-    return spareWorkers() > 0 && live.size() > 1 && extraLanes < EXTRA_LANES_PER_WORKER * size;
+  boolean couldRead(int spareWorkers, int extraLanes) {
+    return spareWorkers > 0 && live().size() > 1 && extraLanes < EXTRA_LANES_PER_WORKER * size;
   }
 
   /** Whether so many extra lanes leave it less than half of those that it may split into. */
@@ -154,11 +155,11 @@ public final class GroupMembers {
   }
 
   /** The live worker with the least to do. The salt breaks ties differently for each chooser. */
-  private Optional<Member> lightest(long salt, long shunned) {
+  private Optional<Member> lightest(Traffic traffic, long salt, long shunned) {
     return live().stream()
         .min(
             Comparator.comparing((Member member) -> member.id() == shunned)
-                .thenComparingDouble(Member::burden)
+                .thenComparingDouble(member -> member.fullFor(traffic).burden())
                 .thenComparingLong(
                     member -> (member.id() ^ salt) * 0x9E3779B97F4A7C15L * (salt | 1)));
   }
@@ -174,15 +175,15 @@ public final class GroupMembers {
         : random
             .ints(2 + size() / choosers, 0, all.size())
             .mapToObj(all::get)
-            .min(Comparator.comparingDouble(Member::burden));
+            .min(Comparator.comparingDouble(member -> member.fullFor(Traffic.SURGE).burden()));
   }
 
   /**
    * Chooses a worker for a load, the shunned one only if there is no other; or 0 if there is none.
    */
-  long give(double load, long salt, long shunned) {
-    Optional<Member> chosen = lightest(salt, shunned);
-    chosen.ifPresent(member -> member.promise(load, 1, clock.nanos()));
+  long give(Traffic traffic, double load, long salt, long shunned) {
+    Optional<Member> chosen = lightest(traffic, salt, shunned);
+    chosen.ifPresent(member -> member.promise(traffic, load, 1, clock.nanos()));
     return chosen.map(Member::id).orElse(0L);
   }
 
@@ -224,12 +225,15 @@ public final class GroupMembers {
           members.values().stream().anyMatch(it -> it.isAvailable(now) && isSucceeding(it));
       live = members.values().stream().filter(member -> isUsable(member, now)).toList();
       size = live.stream().mapToDouble(Member::weight).sum();
-      spareWorkers =
-          (int)
-              live.stream()
-                  .filter(it -> it.reportedBusy() < SPARE_BELOW)
-                  .mapToDouble(Member::weight)
-                  .sum();
+      for (Traffic traffic : Traffic.values()) {
+        spareWorkers.put(
+            traffic,
+            (int)
+                live.stream()
+                    .filter(it -> it.fullFor(traffic).reportedBusy() < SPARE_BELOW)
+                    .mapToDouble(Member::weight)
+                    .sum());
+      }
       long[] costs =
           live.stream()
               .mapToLong(member -> member.costNanos())

@@ -408,7 +408,8 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
   private Slice succeed(SliceSender sender, Range range, long worker) {
     long shunned = failures.hasTimedOut(sender) ? sender.worker : 0;
     boolean isChosen = (worker != 0 && worker != shunned) || isDone(sender);
-    long chosen = isChosen ? worker : members().give(0, sender.grant, shunned);
+    long chosen =
+        isChosen ? worker : members().give(groupLane.trafficIn(range), 0, sender.grant, shunned);
     return new Slice(0, range, sender.handledIn(range), chosen);
   }
 

@@ -61,9 +61,18 @@ final class LeaseRenewer {
           Reply.Lease lease =
               leases.computeIfAbsent(
                   sender.member(),
-                  _ -> new Reply.Lease(stamp, new ArrayList<>(), new ArrayList<>(), replicas));
+                  _ ->
+                      new Reply.Lease(
+                          stamp,
+                          new ArrayList<>(),
+                          new ArrayList<>(),
+                          replicas,
+                          new ArrayList<>()));
           lease.grants().add(sender.grant);
           lease.rates().add((int) Math.round(balancer.rateOf(sender)));
+          if (sender.traffic() == Traffic.SURGE) {
+            lease.surges().add(sender.grant);
+          }
         }
         due |= sender.awaitsFirstLease();
       }

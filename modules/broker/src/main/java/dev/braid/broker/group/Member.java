@@ -15,14 +15,14 @@ public final class Member {
   /** A worker that holds nothing here reports once a second. */
   private static final long SILENT_NANOS = 1_500 * Clock.MILLISECOND;
 
-  /** Work that it is given shows in its statuses within this time. */
-  private static final long PROMISE_NANOS = 400 * Clock.MILLISECOND;
+  /**
+   * The most of a worker that usual traffic leaves to surges, since they are sure of some turns.
+   */
+  private static final double SURGES_SHARE = 0.1;
 
-  /** What an idle slice counts for, so that workers get equal numbers of them. */
-  private static final double SLICE_LOAD = 0.02;
+  private static final Request.Status.Surge NO_SURGE = new Request.Status.Surge(0, 0, 0);
 
   private static final long MOST_COST_NANOS = 60 * Clock.SECOND;
-  private static final double SATURATED = 0.97;
 
   private static final long SAMPLE_NANOS = 200 * Clock.MILLISECOND;
 
@@ -45,15 +45,10 @@ public final class Member {
   /** When it was last heard or vouched for, by {@link Lateness#listenedNanos}. */
   private long heardAt;
 
-  private long unsaturatedAt;
   private boolean hasEverSucceeded;
 
-  // Kept apart, since a status may already show them: each may only make a move less likely.
-  private double promisedGain;
-  private double promisedLoss;
-
-  private int promisedSlices;
-  private long promisedAt;
+  private final WorkerLoad forUsual = new WorkerLoad();
+  private final WorkerLoad forSurges = new WorkerLoad();
 
   Member(Lateness lateness) {
     this.lateness = lateness;
@@ -82,12 +77,13 @@ public final class Member {
     }
     earlier = latest;
     latest = new Heard(status, now);
-    unsaturatedAt = earlier == null || status.busy() < SATURATED ? now : unsaturatedAt;
-    if (now - promisedAt > PROMISE_NANOS) {
-      promisedGain = 0;
-      promisedLoss = 0;
-      promisedSlices = 0;
-    }
+    forSurges.hear(status.busy(), status.load(), status.slices(), now);
+    Request.Status.Surge surge = status.surge().orElse(NO_SURGE);
+    forUsual.hear(
+        status.busy() - Math.max(0, surge.busy() - SURGES_SHARE),
+        status.load() - Math.max(0, surge.load() - SURGES_SHARE),
+        status.slices() - surge.slices(),
+        now);
   }
 
   public long id() {
@@ -154,23 +150,9 @@ public final class Member {
     return hasEverSucceeded;
   }
 
-  /** How full it may be, going by the higher of its two figures. It has room only below this. */
-  double busy() {
-    return reportedBusy() + promisedGain;
-  }
-
-  /** The same, without what it is about to gain. A split plans for several times its load. */
-  double reportedBusy() {
-    return Math.max(status().busy(), status().load());
-  }
-
-  /**
-   * How full it surely is. Utilisation is too noisy to move slices by, unless it stays at its
-   * limit, as with a backlog or a call that hangs.
-   */
-  double load() {
-    boolean saturated = latest.at - unsaturatedAt > PROMISE_NANOS;
-    return Math.max(saturated ? 1 : 0, status().load()) - promisedLoss;
+  /** A worker that surges have filled still has room for usual traffic, which goes first. */
+  WorkerLoad fullFor(Traffic traffic) {
+    return traffic == Traffic.USUAL ? forUsual : forSurges;
   }
 
   /** Whether it has twice running been less busy than this. Once may be one late page. */
@@ -178,19 +160,11 @@ public final class Member {
     return earlier != null && Math.max(earlier.status.busy(), status().busy()) < busy;
   }
 
-  int slices() {
-    return status().slices() + promisedSlices;
-  }
-
-  double burden() {
-    return busy() + SLICE_LOAD * slices();
-  }
-
   /** Counts a slice that it is about to gain, or lose, until its statuses show it. */
-  void promise(double load, int slices, long now) {
-    promisedGain += Math.max(0, load);
-    promisedLoss -= Math.min(0, load);
-    promisedSlices += slices;
-    promisedAt = now;
+  void promise(Traffic traffic, double load, int slices, long now) {
+    forSurges.promise(load, slices, now);
+    if (traffic == Traffic.USUAL) {
+      forUsual.promise(load, slices, now);
+    }
   }
 }

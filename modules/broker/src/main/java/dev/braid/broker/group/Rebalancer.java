@@ -29,7 +29,7 @@ final class Rebalancer {
    * Queueing delay grows steeply above this load. Such a worker sheds to any that stays below it,
    * and sheds half a slice if no whole one fits.
    */
-  private static final double FULL = 0.78;
+  static final double FULL = 0.78;
 
   private static final double LEAST_TO_HALVE = 0.15;
 
@@ -74,8 +74,12 @@ final class Rebalancer {
             .filter(it -> context.nanos() - it.sender.createdAt >= PERIOD_NANOS)
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(slices, random);
-    slices.sort(Comparator.comparingDouble(it -> -Math.max(STRAINED, it.sender.member().load())));
+    slices.sort(Comparator.comparingDouble(it -> -Math.max(STRAINED, strainOn(it.sender))));
     return slices;
+  }
+
+  private static double strainOn(SliceSender sender) {
+    return sender.member().fullFor(sender.traffic()).load();
   }
 
   /** Workers that share a backlog on disk look idle while they wait for each other. */
@@ -94,13 +98,13 @@ final class Rebalancer {
   private boolean moveWhole(LaneDelivery delivery, SliceSender sender) {
     Member from = sender.member();
     double load = balancer.loadOf(sender);
-    if (from.slices() < 2) {
+    if (from.fullFor(Traffic.SURGE).slices() < 2) {
       return false;
     }
     Optional<Member> to = relief(sender, load).or(() -> withFewerSlices(delivery, sender, load));
     if (to.isPresent()) {
-      from.promise(-load, -1, context.nanos());
-      to.get().promise(load, 1, context.nanos());
+      from.promise(sender.traffic(), -load, -1, context.nanos());
+      to.get().promise(sender.traffic(), load, 1, context.nanos());
       context.mark("group.moved");
       delivery.move(sender, to.get().id());
     }
@@ -109,7 +113,7 @@ final class Rebalancer {
 
   private boolean moveHalf(LaneDelivery delivery, SliceSender sender) {
     double load = balancer.loadOf(sender);
-    if (sender.member().load() <= FULL || load < LEAST_TO_HALVE) {
+    if (strainOn(sender) <= FULL || load < LEAST_TO_HALVE) {
       return false;
     }
     return relief(sender, load / 2).filter(to -> balancer.halve(delivery, sender, to)).isPresent();
@@ -117,19 +121,22 @@ final class Rebalancer {
 
   /** A worker that should take this much load from the sender's. */
   private Optional<Member> relief(SliceSender sender, double load) {
-    double from = sender.member().load();
+    Traffic traffic = sender.traffic();
+    double from = strainOn(sender);
     if (from <= STRAINED || load == 0) {
       return Optional.empty();
     }
     double limit = from > FULL ? Math.max(FULL, Math.min(1, from) - CLEARLY) : from - CLEARLY;
     List<Member> fit =
-        sender.groupLane.members().live().stream().filter(it -> it.busy() + load < limit).toList();
+        sender.groupLane.members().live().stream()
+            .filter(it -> it.fullFor(traffic).busy() + load < limit)
+            .toList();
     return fit.isEmpty()
         ? Optional.empty()
         : random
             .ints(2, 0, fit.size())
             .mapToObj(fit::get)
-            .min(Comparator.comparingDouble(Member::busy));
+            .min(Comparator.comparingDouble(it -> it.fullFor(traffic).busy()));
   }
 
   /**
@@ -138,7 +145,8 @@ final class Rebalancer {
    * goes.
    */
   private Optional<Member> withFewerSlices(LaneDelivery delivery, SliceSender sender, double load) {
-    Member from = sender.member();
+    Traffic traffic = sender.traffic();
+    WorkerLoad from = sender.member().fullFor(traffic);
     if (sender.workNanos() >= PERIOD_NANOS || delivery.isStuck()) {
       return Optional.empty();
     }
@@ -146,7 +154,13 @@ final class Rebalancer {
         .groupLane
         .members()
         .light(context.metadata().logs().size(), random)
-        .filter(to -> random.nextInt(from.slices()) < (from.slices() - to.slices()) / 2)
-        .filter(to -> to.busy() < Math.min(Balancer.IDLE, from.load() - load + CLEARLY / 3));
+        .filter(
+            to ->
+                random.nextInt(Math.max(1, from.slices()))
+                    < (from.slices() - to.fullFor(traffic).slices()) / 2)
+        .filter(
+            to ->
+                to.fullFor(Traffic.SURGE).busy()
+                    < Math.min(Balancer.IDLE, from.load() - load + CLEARLY / 3));
   }
 }

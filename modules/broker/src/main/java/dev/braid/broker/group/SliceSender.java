@@ -129,6 +129,10 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     return groupLane.members().member(worker);
   }
 
+  Traffic traffic() {
+    return groupLane.trafficIn(range);
+  }
+
   boolean isActive() {
     return handover.isActive();
   }

@@ -13,6 +13,7 @@ public final class Meters {
   private final Clock clock;
   private final Long2ObjectHashMap<Meter> meters = new Long2ObjectHashMap<>();
   private final LogDelay delay;
+  private final Surges surges;
   private final Tuning tuning;
   private final Int2ObjectHashMap<Throttle> throttles = new Int2ObjectHashMap<>();
 
@@ -20,6 +21,7 @@ public final class Meters {
     this.tuning = tuning;
     this.clock = clock;
     this.delay = new LogDelay(clock);
+    this.surges = new Surges(clock, this::messagesPerSecond);
   }
 
   public Meter of(Lane lane) {
@@ -44,6 +46,10 @@ public final class Meters {
 
   public LogDelay delay() {
     return delay;
+  }
+
+  public Surges surges() {
+    return surges;
   }
 
   public Throttle throttleOf(int topic) {

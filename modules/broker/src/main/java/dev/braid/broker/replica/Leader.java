@@ -77,8 +77,7 @@ final class Leader {
     Meters meters = new Meters(context.node().loop(), context.tuning());
     this.context = context;
     this.delay = meters.delay();
-    this.deliveries =
-        new DeliveryManager(context, registry, meters::messagesPerSecond, this::afterACommit);
+    this.deliveries = new DeliveryManager(context, registry, meters, this::afterACommit);
     this.planner =
         new SealPlanner(context, meters, deliveries, seals, facts::loads, outbox::beatSoon);
     this.intake =
@@ -204,7 +203,7 @@ final class Leader {
 
   void onPeerMessage(int from, PeerMessage.ToLeader message) {
     switch (message) {
-      case PeerMessage.Reserve reserve -> planner.reservations().onReserve(reserve);
+      case PeerMessage.Reserve reserve -> planner.onReserve(reserve);
       case PeerMessage.Reserved reserved -> planner.sealer().onReserved(reserved);
       case PeerMessage.Declined declined -> planner.sealer().onDeclined(declined);
       case PeerMessage.Mergeable mergeable -> planner.onMergeable(mergeable);

@@ -51,7 +51,11 @@ record Load(
   }
 
   /** A call takes {@code callMillis}, and {@code messageMillis} more for each of its messages. */
-  record Handler(double callMillis, double messageMillis, int batch, int concurrency) {}
+  record Handler(double callMillis, double messageMillis, int batch, int concurrency) {
+    double messagesPerSecond() {
+      return 1_000.0 * batch * concurrency / (callMillis + batch * messageMillis);
+    }
+  }
 
   /** Extra traffic on one key: the {@code key}th that begins in that starting lane. */
   record Sale(int lane, int key, double at, double ramp, double rate, double hold, double decay) {
@@ -62,6 +66,10 @@ record Load(
 
     Sale on(int otherLane, int otherKey) {
       return new Sale(otherLane, otherKey, at, ramp, rate, hold, decay);
+    }
+
+    Sale at(double seconds) {
+      return new Sale(lane, key, seconds, ramp, rate, hold, decay);
     }
 
     double end() {

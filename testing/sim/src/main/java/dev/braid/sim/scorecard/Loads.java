@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The loads of the scorecard, by name. Some draw their shape from the seed. */
@@ -26,6 +27,7 @@ final class Loads {
     Map<String, Function<Dice, Load>> loads = new LinkedHashMap<>();
     addSales(loads);
     addLedgers(loads);
+    addFullLedgers(loads);
     addRepeatedSales(loads);
     addLoadsThatNeedNoSeal(loads);
     addLimitedBrokers(loads);
@@ -118,6 +120,44 @@ final class Loads {
                 7_500,
                 6,
                 Sale.of(1, 2, 62_000, 2)));
+  }
+
+  /** The sales ask for about twice what the workers have to spare. One quiet key is split. */
+  private static void addFullLedgers(Map<String, Function<Dice, Load>> loads) {
+    Cluster cluster = Cluster.of(6, 24, 24, new Handler(1, 0.8, 5, 1)).withProducers(64);
+    Sale sale = Sale.of(1, 3, 38_000, 3);
+    loads.put("full-ledger", _ -> Load.of(cluster, 5_000, 13, sale).skewed(1.3));
+    loads.put("full-ledger-new-topic", _ -> Load.of(cluster, 5_000, 9, sale.at(-5)).skewed(1.3));
+    Sale[] small =
+        IntStream.range(0, 8)
+            .mapToObj(i -> Sale.of(1 + 0.4 * i, i % 3, 4_000, 4).on(i, 0))
+            .toArray(Sale[]::new);
+    loads.put("full-ledger-many-sales", _ -> Load.of(cluster, 9_000, 15, small).skewed(1.6));
+    Cluster longCalls = Cluster.of(6, 24, 24, new Handler(1, 1, 100, 1)).withProducers(64);
+    loads.put("full-ledger-long-calls", _ -> Load.of(longCalls, 5_000, 13, sale).skewed(1.3));
+    loads.put("full-ledger-random", Loads::beyondTheLedger);
+  }
+
+  private static Load beyondTheLedger(Dice dice) {
+    int workers = dice.between(4, 32);
+    double workerRate = dice.scale(400, 1_500);
+    int batch = dice.pick(List.of(1, 4, 16));
+    int concurrency = dice.pick(List.of(1, 1, 4));
+    double fullMillis = 1_000 * batch * concurrency / workerRate;
+    double callMillis = Math.min(3, fullMillis / 4);
+    var handler = new Handler(callMillis, (fullMillis - callMillis) / batch, batch, concurrency);
+    Cluster cluster = Cluster.of(dice.between(3, 6), dice.between(12, 32), workers, handler);
+    double quietRate = workers * workerRate * dice.nextDouble(0.1, 0.4);
+    int count = dice.between(1, 4);
+    double rate = (workers * workerRate - quietRate) * dice.nextDouble(1.3, 3) / count;
+    Sale[] sales =
+        Stream.generate(
+                () ->
+                    Sale.of(dice.nextDouble(1, 4), dice.pick(List.of(0, 1, 3)), rate, 3)
+                        .on(dice.nextInt(4), dice.nextInt(2)))
+            .limit(count)
+            .toArray(Sale[]::new);
+    return Load.of(cluster, quietRate, 16, sales).skewed(dice.nextDouble(0.5, 1.5));
   }
 
   /** The first sale's lanes have been quiet long enough to merge at about 36 s. */

@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     mixinStandardHelpOptions = true)
 public final class ScorecardCommand implements Callable<Integer> {
   private static final String ROW =
-      "| %-24s | %15s | %15s | %7s | %12s | %11s | %13s | %9s | %9s | %9s | %15s |%n";
+      "| %-24s | %15s | %15s | %7s | %12s | %11s | %13s | %9s | %9s | %9s | %9s | %15s |%n";
 
   @Parameters(
       paramLabel = "LOADS",
@@ -62,6 +62,7 @@ public final class ScorecardCommand implements Callable<Integer> {
         "slow seconds",
         "hot median",
         "hot late p99",
+        "idle %",
         "seals",
         "lanes",
         "needless",
@@ -105,6 +106,7 @@ public final class ScorecardCommand implements Callable<Integer> {
         spread(scores, Score::slowSeconds),
         spread(scores, Score::hotMedian),
         spread(scores, Score::hotLateP99),
+        spread(scores, score -> 100 - score.busyPercent()),
         spread(scores, Score::seals),
         spread(scores, Score::extraLanes),
         spread(scores, Score::needlessSeals),

@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Supplier;
@@ -45,9 +46,12 @@ final class Trial {
   private static final double WARM_UP_SECONDS = 5;
   private static final double SHORTEST_SALE_SECONDS = 0.1;
 
+  private static final long STEP_NANOS = 100 * MILLISECOND;
+
   private enum KeyClass {
     HOT,
     LANE_MATE,
+    LARGEST,
     OTHER
   }
 
@@ -143,6 +147,10 @@ final class Trial {
     for (int i = 1; i < QUIET_KEYS; i++) {
       cumulative[i] += cumulative[i - 1];
     }
+    double largestRate = load.quietRate() / cumulative[QUIET_KEYS - 1];
+    if (largestRate > load.cluster().handler().messagesPerSecond() / 2) {
+      classes.put(keys.getFirst(), KeyClass.LARGEST);
+    }
     Dice dice = world.dice().fork();
     offer(
         load.quietRate(),
@@ -236,10 +244,31 @@ final class Trial {
         (int) p99BySecond.values().stream().filter(p99 -> p99 >= Score.QUIET_MILLIS).count(),
         quantile(timed.stream().filter(this::isOfASale).toList(), toDelivery, 0.5),
         quantile(timed.stream().filter(this::isLateInASale).toList(), toDelivery, 0.99),
+        busyPercent(),
         seals.size(),
         seals.stream().mapToInt(seal -> seal.children().size() - seal.parents().size()).sum(),
         (int) seals.stream().filter(this::isNeedless).count(),
         quantile(timed, toAck, 1));
+  }
+
+  private double busyPercent() {
+    double capacity = load.cluster().workers() * load.cluster().handler().messagesPerSecond();
+    Map<Long, Long> sent = countByStep(trips.stream().map(Trip::at));
+    Map<Long, Long> handled = countByStep(handledAt.values().stream());
+    long backlog = 0;
+    LongSummaryStatistics behind = new LongSummaryStatistics();
+    for (long step = 0; step <= world.now() / STEP_NANOS; step++) {
+      long done = handled.getOrDefault(step, 0L);
+      backlog += sent.getOrDefault(step, 0L) - done;
+      if (backlog > capacity / 4) {
+        behind.accept(done);
+      }
+    }
+    return 100 * behind.getSum() / (capacity * seconds(behind.getCount() * STEP_NANOS));
+  }
+
+  private static Map<Long, Long> countByStep(Stream<Long> times) {
+    return times.collect(Collectors.groupingBy(at -> at / STEP_NANOS, Collectors.counting()));
   }
 
   private long secondOf(Trip trip) {

@@ -79,7 +79,8 @@ class OversizedSaleTest {
   @Test
   @KnownBug(
       value = "sale-waits-beside-slow-disks",
-      failure = "actual: 1\\d{3}\\.\\d+ to be less than: 1000")
+      failure = "actual: 1\\d{3}\\.\\d+ to be less than: 1000",
+      sometimes = true)
   void aSaleIsNotStarvedForADelayThatItDoesNotCause() {
     start(100);
     sale.rampTo(15_000, 1);

@@ -91,7 +91,10 @@ class RepeatedSalesTest {
   }
 
   @Test
-  @KnownBug(value = "sale-in-a-new-lane", failure = "actual: [5-9]\\d\\.\\d+ to be less than: 50")
+  @KnownBug(
+      value = "sale-in-a-new-lane",
+      failure = "actual: [5-9]\\d\\.\\d+ to be less than: 50",
+      sometimes = true)
   void aSaleIsNoticedInALaneThatHasOnlyJustOpened() {
     double worst = 0;
     for (int seed = 1; seed <= 10; seed++) {

@@ -23,6 +23,11 @@ final class HandlerTimer {
   private static final int WINDOWS = 9;
   private static final int MESSAGES_TO_TRUST = 32;
 
+  /**
+   * The variance of calls' sizes, over their mean's square, that shows what a call itself costs.
+   */
+  private static final double LEAST_SPREAD = 0.01;
+
   private record Window(long costNanos, long callNanos, long messages) {}
 
   private final HandlerLimits limits;
@@ -38,6 +43,7 @@ final class HandlerTimer {
   private double squaredSizes;
   private double products;
 
+  private long fixedNanos;
   private int running;
   private long runningSince;
 
@@ -84,6 +90,11 @@ final class HandlerTimer {
       windows.poll();
     }
     windows.add(openWindow());
+    double size = (double) sizes / calls;
+    if (squaredSizes / calls > (1 + LEAST_SPREAD) * size * size) {
+      long fixed = (long) ((double) times / calls - slope() * size);
+      fixedNanos = fixedNanos == 0 ? fixed : fixedNanos + (fixed - fixedNanos) / 4;
+    }
     calls = 0;
     sizes = 0;
     times = 0;
@@ -98,12 +109,30 @@ final class HandlerTimer {
     }
     double size = (double) sizes / calls;
     double nanos = (double) times / calls;
+    double fullNanos = nanos + slope() * (limits.batch() - size);
+    long cost = (long) (fullNanos / limits.batch() / limits.concurrency());
+    return new Window(Math.max(1, cost), (long) nanos, sizes);
+  }
+
+  /** What one more message adds to a call, in the open window. */
+  private double slope() {
+    double size = (double) sizes / calls;
+    double nanos = (double) times / calls;
     double variance = squaredSizes / calls - size * size;
     // With calls of one size, assume the worst: that a larger batch would save nothing.
     double slope = variance > 0 ? (products / calls - size * nanos) / variance : nanos / size;
-    double fullNanos = nanos + Math.max(0, Math.min(slope, nanos / size)) * (limits.batch() - size);
-    long cost = (long) (fullNanos / limits.batch() / limits.concurrency());
-    return new Window(Math.max(1, cost), (long) nanos, sizes);
+    return Math.max(0, Math.min(slope, nanos / size));
+  }
+
+  /** What a call would take with no message in it; 0 if not yet known. */
+  long fixedNanos() {
+    return fixedNanos;
+  }
+
+  /** How many messages of a full call take this long; at least 1, and at most the batch limit. */
+  int messagesIn(long nanos) {
+    long each = typical.costNanos * limits.concurrency();
+    return each == 0 ? limits.batch() : (int) Math.max(1, Math.min(limits.batch(), nanos / each));
   }
 
   /** The window of the median recent message, so that a few slow calls do not count. */

@@ -75,6 +75,8 @@ final class HeldSlice {
   /** As its last lease said. */
   int messagesPerSecond;
 
+  boolean isSurge;
+
   /** How many of its messages are in calls that have not timed out. */
   int inCalls;
 

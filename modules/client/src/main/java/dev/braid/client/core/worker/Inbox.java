@@ -272,6 +272,7 @@ public final class Inbox {
   synchronized void lease(int node, Reply.Lease lease) {
     discountSuspension(clock.nanos());
     long until = lease.stampNanos() > resumedAt ? lease.stampNanos() + leaseNanos : 0;
+    Set<Long> surges = Set.copyOf(lease.surges());
     for (int i = 0; i < lease.grants().size(); i++) {
       long grant = lease.grants().get(i);
       HeldSlice slice = slices.get(grant);
@@ -281,6 +282,7 @@ public final class Inbox {
         slice.leaseUntil = Math.max(slice.leaseUntil, until);
         slice.leasedAt = clock.nanos();
         slice.messagesPerSecond = lease.rates().get(i);
+        scheduler.setSurge(slice, surges.contains(grant));
         scheduler.offer(slice, slice.leasedAt);
         if (slice.node != node) {
           slice.node = node; // A deposed leader's assignment came after its successor's.
@@ -454,8 +456,9 @@ public final class Inbox {
         .orElse(0);
   }
 
-  synchronized long messagesPerSecond() {
-    return slices.values().stream().mapToLong(slice -> slice.messagesPerSecond).sum();
+  synchronized Utilisation.Reading read() {
+    return Utilisation.Reading.of(
+        slices.values(), timer.busyNanos(clock.nanos()), scheduler.surgeNanos());
   }
 
   synchronized int creditBytes() {
@@ -469,10 +472,6 @@ public final class Inbox {
 
   synchronized long costNanos() {
     return timer.costNanos();
-  }
-
-  synchronized long busyNanos() {
-    return timer.busyNanos(clock.nanos());
   }
 
   synchronized HandlerHealth health() {

@@ -77,6 +77,7 @@ public final class WorkerCore implements Link.Listener {
   private final Owner owner;
   private final Links links;
   private final Inbox inbox;
+  private final Utilisation utilisation = new Utilisation();
   private final Map<Integer, Long> toldAt = new HashMap<>();
   private final Set<Integer> toTell = new HashSet<>();
   private final WorkerRoutes routes;
@@ -91,9 +92,6 @@ public final class WorkerCore implements Link.Listener {
   private boolean leaving;
   private Optional<Problem> reasonToLeave = Optional.empty();
   private boolean stopped;
-  private double busy;
-  private long busyNanos;
-  private long sampledAt;
   private long ticks;
   private Request.Status broadcast;
   private long checkGroupAt;
@@ -168,8 +166,8 @@ public final class WorkerCore implements Link.Listener {
       groupFirstId = group.firstId();
       links.bindTo(spec.topic(), map, this::onRediscovered);
       routes.setSample(map.routes().nodes());
-      sampledAt = loop.nanos();
-      checkGroupAt = sampledAt + Limits.LEASE_NANOS;
+      utilisation.start(loop.nanos());
+      checkGroupAt = loop.nanos() + Limits.LEASE_NANOS;
       tick();
       joined.run();
     }
@@ -309,7 +307,7 @@ public final class WorkerCore implements Link.Listener {
       return;
     }
     long now = loop.nanos();
-    sampleBusy(now);
+    utilisation.sample(inbox.read(), now);
     carrying = links.isCarrying();
     if (carrying) {
       inbox.onSlowReply();
@@ -348,19 +346,9 @@ public final class WorkerCore implements Link.Listener {
 
   /** Ticks now if a tick is long overdue: a loop that ran out of memory may have lost its timer. */
   public void keepTicking() {
-    if (ticks > 0 && loop.nanos() - sampledAt > IDLE_STATUS_NANOS) {
+    if (ticks > 0 && loop.nanos() - utilisation.sampledAt() > IDLE_STATUS_NANOS) {
       tick();
     }
-  }
-
-  private void sampleBusy(long now) {
-    long total = inbox.busyNanos();
-    if (now > sampledAt) {
-      busy =
-          (busy + Math.max(0, Math.min(1, (double) (total - busyNanos) / (now - sampledAt)))) / 2;
-    }
-    busyNanos = total;
-    sampledAt = now;
   }
 
   private void tellAllIfNews(Request.Status status) {
@@ -387,6 +375,7 @@ public final class WorkerCore implements Link.Listener {
 
   private Request.Status status() {
     long costNanos = inbox.costNanos();
+    Utilisation.Reading reading = inbox.read();
     return new Request.Status(
         topicId,
         spec.group(),
@@ -396,14 +385,15 @@ public final class WorkerCore implements Link.Listener {
         !paused && !inbox.isStuck(),
         inbox.health(),
         costNanos,
-        busy,
-        (double) inbox.messagesPerSecond() * costNanos / Clock.SECOND,
-        inbox.size(),
+        utilisation.busy(),
+        reading.all().load(costNanos),
+        reading.all().slices(),
         inbox.oldestGroup(),
         inbox.creditBytes(),
         groupFirstId,
         routes.sampled(),
-        routes.wanted());
+        routes.wanted(),
+        utilisation.surge(reading.surges(), costNanos));
   }
 
   private void tellAll() {
