@@ -86,6 +86,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [When to believe that a lane is hot](noticing.md)
 - [Sudden events](sudden-events.md): six reasons why a cliff cost 200 ms
 - [Slices for workers, lanes for brokers](slices.md)
+- [Large orders](large-orders.md): work that only one call at a time can do
 - [A surge gets what is left](surges.md): a sale that its ledger cannot take waits by itself
 - [Workers sample the nodes](worker-sampling.md), and what pages, progress and leases cost in packets
 - [What a message costs a worker](delivery-cost.md), for each style of handler

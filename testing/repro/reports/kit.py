@@ -8,6 +8,7 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 CHECKOUT = os.environ["CHECKOUT"]
 BRAID = CHECKOUT + "/braid"
@@ -107,6 +108,14 @@ class Site:
 
     def json(self, *words, **more):
         return [json.loads(line) for line in self.do(*words, "--json", **more).splitlines()]
+
+    def java(self, name: str) -> list[dict[str, Any]]:
+        """Runs a program of this folder, and returns the JSON lines that it prints."""
+        program = str(Path(__file__).with_name(name + ".java"))
+        done = command("java", program, self.seeds, limit=220)
+        print(done.stdout, end="")
+        require(done.returncode == 0, f"{name}: {done.stderr[-500:]}")
+        return [json.loads(line) for line in done.stdout.splitlines()]
 
     def healthy(self, *more):
         return wait(90, lambda: self.attempt("cluster", "health", "--timeout", "3s", *more).returncode == 0, 0.5)

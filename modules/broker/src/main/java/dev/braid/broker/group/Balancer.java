@@ -161,7 +161,7 @@ final class Balancer {
   }
 
   private static boolean isCaughtUp(SliceSender sender) {
-    return sender.worker != 0 && sender.workNanos() < CAUGHT_UP_NANOS;
+    return sender.worker != 0 && sender.workNanos() < CAUGHT_UP_NANOS && sender.serial.isBrief();
   }
 
   private boolean mayRejoin(LaneDelivery delivery) {

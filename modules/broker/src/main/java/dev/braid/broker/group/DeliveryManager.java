@@ -46,9 +46,10 @@ public final class DeliveryManager {
    * What the slowest live group makes of a lane.
    *
    * @param spareWorkers how many of its workers could take more
+   * @param concurrency how many calls at once its cost counts on
    */
-  public record Readers(long costNanos, int spareWorkers) {
-    public static final Readers NONE = new Readers(0, Integer.MAX_VALUE);
+  public record Readers(long costNanos, int spareWorkers, int concurrency) {
+    public static final Readers NONE = new Readers(0, Integer.MAX_VALUE, 1);
   }
 
   private final LeaderContext context;
@@ -274,8 +275,7 @@ public final class DeliveryManager {
     SliceSender sender = heldBy(joined, progress.grant());
     if (sender != null) {
       LaneDelivery delivery = deliveryOf(sender);
-      sender.reports.onStamp(progress.held());
-      sender.onProgress(progress.handled(), progress.consumed(), progress.received());
+      sender.onProgress(progress);
       delivery.failures.onProgress(sender);
       sender.groupLane.traces.onProgress(sender.range, sender.handled(), progress.traced());
       if (progress.received() == Request.Progress.SEND_AGAIN) {
@@ -381,8 +381,8 @@ public final class DeliveryManager {
       GroupMembers members = delivery.members();
       int spare = delivery.groupLane.spareWorkers();
       if (members.lastingCostNanos() > slowest.costNanos()
-          && (!ifHelped || (members.couldRead(spare, extraLanes(lane)) && !delivery.isStuck()))) {
-        slowest = new Readers(members.lastingCostNanos(), spare);
+          && (!ifHelped || (members.couldRead(spare, extraLanes(lane)) && delivery.maySeal()))) {
+        slowest = new Readers(members.lastingCostNanos(), spare, delivery.groupLane.concurrency);
       }
     }
     return slowest;
@@ -448,7 +448,7 @@ public final class DeliveryManager {
 
   private static boolean isCaughtUp(LaneDelivery delivery) {
     return delivery.isReleased()
-        && !delivery.isStuck()
+        && delivery.maySeal()
         && !delivery.hasHolds()
         && delivery.senders().stream()
             .allMatch(

@@ -36,6 +36,9 @@ final class GroupLane {
   /** See {@link SurgeSlices}. */
   boolean hasSurge;
 
+  /** Of the worker that last reported, since a new slice has yet to hear from its own. */
+  int concurrency = 1;
+
   private final LeaderContext context;
   private final WorkerRegistry registry;
   private final DeadLetterTopics topics;

@@ -19,12 +19,13 @@ import dev.braid.protocol.port.Clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * One group's reading of one lane: a sender for each slice of its cursor, and the changing of those
@@ -71,6 +72,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
   private List<SliceSender> joining = List.of();
 
   private long rejoins;
+  private long queueUnheardUntil = Long.MIN_VALUE;
 
   /** How many attempts to rejoin an isolated slice have begun since one last succeeded. */
   private int rejoinAttempts;
@@ -140,6 +142,13 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
     return failures.isAnyStuck()
         || cursor().isHeld(lane.info().range())
         || senders.stream().anyMatch(ReplaySender.class::isInstance);
+  }
+
+  /** Not while it is stuck, or while one sub-key has a long queue. */
+  boolean maySeal() {
+    return !isStuck()
+        && context.nanos() >= queueUnheardUntil
+        && senders.stream().noneMatch(it -> it.serial.isLong());
   }
 
   boolean hasHolds() {
@@ -212,6 +221,11 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
   @Override
   public long aloneBelow(SliceSender sender) {
     return failures.aloneBelow(sender);
+  }
+
+  @Override
+  public int mayLeave() {
+    return context.node().format().get() >= Remainder.FORMAT ? roomForQueues() : 0;
   }
 
   @Override
@@ -319,18 +333,9 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
 
   @Override
   public void isolate(SliceSender sender, Range isolated, long worker) {
-    Range range = sender.range;
     long ofRest = sender.isActive() ? sender.worker : 0;
-    long[] bounds =
-        LongStream.of(range.start(), isolated.start(), isolated.end(), range.end())
-            .map(bound -> Math.clamp(bound, range.start(), range.end()))
-            .distinct()
-            .toArray();
     List<Cuts.Piece> pieces =
-        IntStream.range(1, bounds.length)
-            .mapToObj(i -> new Range(bounds[i - 1], bounds[i]))
-            .map(part -> new Cuts.Piece(part, sender.share.value() * part.width() / range.width()))
-            .toList();
+        new Cuts.Piece(sender.range, sender.share.value()).around(List.of(isolated));
     replace(
         sender,
         pieces,
@@ -389,9 +394,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
     } else if (!sender.successors().isEmpty() && sender.isVacant()) {
       reslice(
           List.of(sender),
-          sender.successors().stream()
-              .map(it -> succeed(sender, it.range(), it.worker()))
-              .toList());
+          sender.successors().stream().flatMap(it -> succeed(sender, it)).toList());
     } else if (stopAt != NO_STOP
         && joining.stream().allMatch(it -> it.handled() == stopAt && it.isActive())) {
       // They have handled all that they were sent, so their leases need not be waited out.
@@ -403,6 +406,18 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
   }
 
   /**
+   * The queues that were left are cut out of it, unless false returns have made too many slices.
+   */
+  private Stream<Slice> succeed(SliceSender sender, Slice planned) {
+    List<Range> apart = senders.size() < 2 * MAX_SLICES ? sender.remainder.apart() : List.of();
+    apart.forEach(_ -> context.mark("group.queue_left"));
+    double share = Objects.requireNonNullElse(plannedShares.remove(planned.range()), 0.0);
+    List<Cuts.Piece> pieces = new Cuts.Piece(planned.range(), share).around(apart);
+    pieces.forEach(piece -> plannedShares.put(piece.range(), piece.share()));
+    return pieces.stream().map(piece -> succeed(sender, piece.range(), planned.worker()));
+  }
+
+  /**
    * A slice that starts where the sender stopped. A worker of 0 is chosen now, if one is needed.
    */
   private Slice succeed(SliceSender sender, Range range, long worker) {
@@ -410,7 +425,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
     boolean isChosen = (worker != 0 && worker != shunned) || isDone(sender);
     long chosen =
         isChosen ? worker : members().give(groupLane.trafficIn(range), 0, sender.grant, shunned);
-    return new Slice(0, range, sender.handledIn(range), chosen);
+    return new Slice(0, range, sender.remainder.handledIn(range, sender.handled()), chosen);
   }
 
   /** Whether the sender will never have anything more to send. */
@@ -420,6 +435,9 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
 
   private void reslice(List<SliceSender> old, List<Slice> slices) {
     old.forEach(SliceSender::onReplaced);
+    if (old.getFirst().serial.isLong() || !old.getFirst().remainder.apart().isEmpty()) {
+      queueUnheardUntil = context.nanos() + SerialWork.UNHEARD_NANOS;
+    }
     var reslice =
         new Command.Reslice(
             lane.id(), group.id(), old.stream().map(sender -> sender.grant).toList(), slices);

@@ -27,6 +27,9 @@ interface SliceOwner {
   /** Below this offset, the sender's messages must each have a call of their own. */
   long aloneBelow(SliceSender sender);
 
+  /** How many sub-keys' queues a worker may leave unhandled when it returns a slice. */
+  int mayLeave();
+
   void onPagesLost();
 
   /** Takes a slice back from its worker, and then proposes a command that includes its reslice. */

@@ -15,7 +15,6 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The sending of one slice to its worker, under credit and a lease.
@@ -58,7 +57,8 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   /** The highest offset that has been proposed as its progress. */
   private long committed;
 
-  private Optional<Request.Return.Overtaken> overtaken = Optional.empty();
+  Remainder remainder = Remainder.UNKNOWN;
+  final SerialWork serial = new SerialWork();
 
   /** Null for a plain reslice. */
   Amendment amendment;
@@ -253,7 +253,8 @@ sealed class SliceSender permits ReplaySender, HeldSender {
         delivery.aloneBelow(this),
         groupLane.parkedIn(range),
         HistoryStamps.before(groupLane.lane.history(), handled),
-        groupLane.attempts.within(range, handled));
+        groupLane.attempts.within(range, handled),
+        delivery.mayLeave());
   }
 
   /** The offset of its oldest unhandled message, as its worker numbers them. */
@@ -285,6 +286,13 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     }
   }
 
+  void onProgress(Request.Progress progress) {
+    reports.onStamp(progress.held());
+    serial.onProgress(progress);
+    groupLane.concurrency = Math.max(1, progress.concurrency());
+    onProgress(progress.handled(), progress.consumed(), progress.received());
+  }
+
   void onProgress(long nowHandled, long nowConsumed, long nowReceived) {
     reports.onOffset(Math.max(nowHandled, Math.max(nowConsumed, nowReceived)));
     if (reports.hasFailed()) {
@@ -303,21 +311,10 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     credit.onProgress(consumed, received, context.nanos());
   }
 
-  /** Where a successor over this range starts. */
-  long handledIn(Range part) {
-    return overtaken
-        .filter(it -> !part.contains(it.position()))
-        .map(it -> Math.max(handled, it.offset()))
-        .orElse(handled);
-  }
-
   void onReturn(Request.Return returned) {
     reports.onStamp(returned.held());
-    long passed = returned.overtaken().map(Request.Return.Overtaken::offset).orElse(0L);
-    reports.onOffset(Math.max(passed, returned.handled()));
+    remainder = Remainder.of(returned, range, reports);
     onProgress(returned.handled(), 0, 0);
-    overtaken =
-        returned.overtaken().filter(it -> !reports.hasFailed() && range.contains(it.position()));
     if (assignment().lane() != Delivery.REPLAYED) { // A replay has offsets of its own.
       groupLane.attempts.onReturn(
           range, returned.failed(), groupLane.cursor(), groupLane.lane.end());

@@ -24,6 +24,13 @@ interface Slices {
    */
   long isolatedSlices();
 
+  /** How many queues of one slice may be given slices of their own. Each adds up to two. */
+  default int roomForQueues() {
+    return isolatedSlices() >= Remainder.MOST_LEFT
+        ? 0
+        : Math.min(Remainder.MOST_LEFT, MAX_SLICES / (2 * Math.max(1, senders().size())));
+  }
+
   /**
    * Whether the group is done, by committed progress, with this range of the lane and with all its
    * ancestors.

@@ -8,6 +8,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Divides a range into pieces of about equal load, given a sample of its positions.
@@ -24,7 +26,22 @@ public final class Cuts {
   private static final int SIGHTINGS = 8;
 
   /** Part of a range, and the share of the sample that it is expected to carry. */
-  public record Piece(Range range, double share) {}
+  public record Piece(Range range, double share) {
+    /** Cut at both ends of each of these ranges, with its share divided by width. */
+    public List<Piece> around(List<Range> apart) {
+      long[] bounds =
+          Stream.concat(Stream.of(range), apart.stream())
+              .flatMapToLong(it -> LongStream.of(it.start(), it.end()))
+              .map(bound -> Math.clamp(bound, range.start(), range.end()))
+              .sorted()
+              .distinct()
+              .toArray();
+      return IntStream.range(1, bounds.length)
+          .mapToObj(i -> new Range(bounds[i - 1], bounds[i]))
+          .map(part -> new Piece(part, share * part.width() / range.width()))
+          .toList();
+    }
+  }
 
   private final Range whole;
   private final long[] sample;

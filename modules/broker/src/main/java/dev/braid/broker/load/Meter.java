@@ -35,6 +35,7 @@ public final class Meter {
   private long savedInFact;
   private long now;
   private long tracedStep = -1;
+  private long queueEndsAt = Long.MIN_VALUE;
 
   public Meter(long now) {
     firstStep = now / STEP_NANOS;
@@ -118,6 +119,15 @@ public final class Meter {
   /** Those of the step that is not yet whole, and the one before. */
   public long latestMessages() {
     return offered.total - markOf(offered, 1);
+  }
+
+  /** One of its sub-keys has been offered so much work, which only one call at a time can do. */
+  public void onQueue(long nanos) {
+    queueEndsAt = now + nanos;
+  }
+
+  public boolean hasQueue() {
+    return now < queueEndsAt;
   }
 
   public FloodDetector flood() {

@@ -11,7 +11,6 @@ import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /** A slice that a worker holds. Guarded by its {@link Inbox}. */
@@ -25,13 +24,17 @@ final class HeldSlice {
   /** With this much in hand it is reading a backlog, and the leader need only keep it supplied. */
   private static final int BACKLOG_BYTES = 128 << 10;
 
+  /** A drain finishes a queue that takes no longer than this, or than two calls. */
+  private static final long SHORT_QUEUE_NANOS = 100 * Clock.MILLISECOND;
+
   /** A slice only ever moves down this list, unless its leader cancels a recall. */
   enum State {
     ACTIVE,
 
     /**
      * It is to be returned. It reads no more messages, but finishes those that it has read, so that
-     * its progress has no gaps and the next worker repeats nothing.
+     * its progress has no gaps and the next worker repeats nothing. But see {@link
+     * #leaveLongQueues}.
      */
     DRAINING,
 
@@ -54,6 +57,7 @@ final class HeldSlice {
   final Overlaps overlaps = new Overlaps();
 
   private final Reply.Assign assign;
+  private final HandlerLimits limits;
   private final NavigableMap<Long, FailedAttempts> failed = new TreeMap<>();
   private State state = State.ACTIVE;
   private long drainingSince;
@@ -61,6 +65,8 @@ final class HeldSlice {
   /** Whether it is draining, and only because its leader has asked for it. */
   private boolean recalled;
 
+  private boolean leavesQueues;
+  private long lastCallNanos;
   private long timedOutBelow;
 
   /** How many of its messages in a row have newly failed, since it began to drain. */
@@ -119,7 +125,8 @@ final class HeldSlice {
   private long unreportedPageBytes;
   private long reportedMark = -1;
 
-  HeldSlice(Reply.Assign assign, long now) {
+  HeldSlice(Reply.Assign assign, HandlerLimits limits, long now) {
+    this.limits = limits;
     this.grant = assign.grant();
     this.assign = assign;
     this.parked = new ParkedFilter(assign.parked());
@@ -199,6 +206,26 @@ final class HeldSlice {
     return state == State.DRAINING && now - drainingSince >= nanos;
   }
 
+  /**
+   * Ends a drain that has only a few sub-keys' queues to go, since all else would wait for those.
+   * Its leader gives each a slice of its own, so what has overtaken them is not repeated.
+   */
+  void leaveLongQueues(long now) {
+    if (hasDrainedFor(Math.max(SHORT_QUEUE_NANOS, lastCallNanos), now)
+        && unfinished.subKeys() <= (isIsolated() ? 1 : assign.mayLeave())
+        && queuedNanos() > Math.max(SHORT_QUEUE_NANOS, 2 * lastCallNanos)
+        && failingSubKeys == 0
+        && !isDrainDeferred(now)) {
+      leavesQueues = true;
+      advanceTo(State.STOPPING, now);
+    }
+  }
+
+  /** The work behind its oldest message, which only one call at a time can do. */
+  private long queuedNanos() {
+    return (unfinished.behindFirst() + limits.batch() - 1) / limits.batch() * lastCallNanos;
+  }
+
   /** One of its messages is in a call that has timed out. */
   void onTimedOut(Pending message, long now) {
     timedOutBelow = Math.max(timedOutBelow, message.offset() + 1);
@@ -212,7 +239,13 @@ final class HeldSlice {
 
   Request.Return toReturn() {
     return new Request.Return(
-        grant, handled(), overtaken(), timedOutBelow, pages.held(), failedAttempts());
+        grant,
+        handled(),
+        unfinished.overtaken(1, pages.consumed()).stream().findFirst(),
+        timedOutBelow,
+        pages.held(),
+        failedAttempts(),
+        unfinished.overtaken(leavesQueues ? assign.mayLeave() : 0, pages.consumed()));
   }
 
   long lane() {
@@ -315,22 +348,6 @@ final class HeldSlice {
     return first == null ? Math.min(copiedTo, pages.consumed()) : first.offset();
   }
 
-  /**
-   * How far the other sub-keys have come, so that they are not repeated if the first is cut off.
-   */
-  private Optional<Request.Return.Overtaken> overtaken() {
-    Pending first = unfinished.first();
-    if (first == null) {
-      return Optional.empty();
-    }
-    Pending other = first;
-    while (other != null && other.position == first.position) {
-      other = other.later;
-    }
-    long offset = other == null ? pages.consumed() : other.offset();
-    return Optional.of(new Request.Return.Overtaken(first.position, offset));
-  }
-
   long bytes() {
     return pages.bytes() + unfinished.bytes();
   }
@@ -355,7 +372,8 @@ final class HeldSlice {
     unreportedPageBytes += Math.max(page.items().length, pages.queuedBytes() - before);
   }
 
-  void onHandled(int bytes, long workNanos) {
+  void onHandled(int bytes, long workNanos, long callNanos) {
+    lastCallNanos = callNanos;
     failuresInDrain = 0;
     unreportedBytes += bytes;
     unreportedNanos += workNanos;
@@ -383,8 +401,7 @@ final class HeldSlice {
   }
 
   Request.Progress askAgain() {
-    return new Request.Progress(
-        grant, handled(), pages.consumed(), Request.Progress.SEND_AGAIN, List.of(), pages.held());
+    return progress(Request.Progress.SEND_AGAIN, List.of());
   }
 
   Request.Progress report() {
@@ -393,7 +410,19 @@ final class HeldSlice {
     unreportedPageBytes = 0;
     reportedMark = mark();
     urgentOffset = handled() >= urgentOffset ? Long.MAX_VALUE : urgentOffset;
+    return progress(pages.received(), traced.takeAnswers());
+  }
+
+  private Request.Progress progress(long received, List<Request.Progress.Traced> answers) {
+    int queuedMillis = (int) Math.min(queuedNanos() / Clock.MILLISECOND, Integer.MAX_VALUE);
     return new Request.Progress(
-        grant, handled(), pages.consumed(), pages.received(), traced.takeAnswers(), pages.held());
+        grant,
+        handled(),
+        pages.consumed(),
+        received,
+        answers,
+        pages.held(),
+        limits.concurrency(),
+        queuedMillis);
   }
 }

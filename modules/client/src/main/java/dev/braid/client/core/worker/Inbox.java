@@ -237,6 +237,7 @@ public final class Inbox {
 
   private void returnOrReport(HeldSlice slice, long now) {
     slice.traced.onHandledBelow(slice.handled(), clock);
+    slice.leaveLongQueues(now);
     if (slice.isReadyToReturn(now)) {
       giveBack(slice, now);
     } else if (slice.state() != HeldSlice.State.RETURNED && slice.isWorthReporting(creditBytes)) {
@@ -251,7 +252,7 @@ public final class Inbox {
     }
     HeldSlice slice = slices.get(assign.grant());
     if (slice == null) {
-      slice = new HeldSlice(assign, clock.nanos());
+      slice = new HeldSlice(assign, limits, clock.nanos());
       Overlaps.add(slice, slices.values());
       slices.put(slice.grant, slice);
     } else if (!slice.isOf(assign)) {

@@ -72,7 +72,7 @@ public final class PageInbox {
     open.parts.put(slice, slice.gathered(before == null ? from : before.from(), pages));
     openBytes += bytes;
     scheduler.charge(-bytes);
-    slice.onHandled((int) bytes, 0);
+    slice.onHandled((int) bytes, 0, 0);
     returnOrReport.accept(slice);
   }
 

@@ -52,6 +52,9 @@ final class Pending {
 
   Pending successor;
 
+  /** One more than its predecessor's. */
+  long rank;
+
   /** The messages of the call that it is in, or null. */
   List<Pending> call;
 

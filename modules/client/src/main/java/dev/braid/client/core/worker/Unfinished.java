@@ -1,7 +1,12 @@
 package dev.braid.client.core.worker;
 
+import dev.braid.protocol.wire.Request.Return.Overtaken;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The messages of one slice that have been read and not yet handled: in one list by offset, whose
@@ -49,6 +54,7 @@ final class Unfinished {
       lastByQueue.remove(queue);
       lastByQueue.put(queue, message);
       message.predecessor.successor = message;
+      message.rank = message.predecessor.rank + 1;
       blocked++;
     }
     message.earlier = last;
@@ -80,6 +86,35 @@ final class Unfinished {
   /** The message with the lowest offset, or null. */
   Pending first() {
     return first;
+  }
+
+  /** How many wait behind that message, in its sub-key. */
+  long behindFirst() {
+    return first == null || first.successor == null
+        ? 0
+        : lastByQueue.get(new Queue(first)).rank - first.rank;
+  }
+
+  int subKeys() {
+    return first == null ? 0 : Math.max(1, lastByQueue.size());
+  }
+
+  /**
+   * The first so many positions, by their oldest messages. Each has the offset at which the next
+   * begins, and the last of all has {@code consumed}.
+   */
+  List<Overtaken> overtaken(int most, long consumed) {
+    List<Overtaken> chain = new ArrayList<>();
+    Set<Long> seen = new HashSet<>();
+    for (Pending it = first; it != null && chain.size() < most; ) {
+      long position = it.position;
+      seen.add(position);
+      while (it != null && seen.contains(it.position)) {
+        it = it.later;
+      }
+      chain.add(new Overtaken(position, it == null ? consumed : it.offset()));
+    }
+    return chain;
   }
 
   long bytes() {
