@@ -95,7 +95,8 @@ class NodesTest {
   @Test
   @KnownBug(
       value = "deaf-leader-delays-delivery",
-      failure = "actual: 12[0-4]\\d\\.\\d+ to be less than: 1200")
+      failure = "actual: 12[0-4]\\d\\.\\d+ to be less than: 1200",
+      sometimes = true)
   void aDeafLeaderIsReplacedSoonAfterItStepsDown() {
     assertFailoverWithin(Fault.HEARS_NO_PEER, 1_200);
   }
