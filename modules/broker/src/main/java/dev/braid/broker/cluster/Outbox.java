@@ -13,6 +13,9 @@ public interface Outbox {
   /** There is news that should not wait for the next heartbeat. */
   void beatSoon();
 
+  /** Sends a heartbeat to this node too, which answers with what it knows. */
+  void beatTo(int node);
+
   /** See {@link LinearizableReads#await}. Either task runs on the log's loop. */
   void awaitCurrentMetadata(Runnable proceed, Runnable giveUp);
 }

@@ -70,6 +70,10 @@ final class Heartbeats {
     }
   }
 
+  void beatTo(int peer) {
+    compose(heartbeat -> node.peers().send(peer, heartbeat));
+  }
+
   private void beat() {
     beatQueued = false;
     beatAt = node.nanos() + node.loop().untilNext(BEAT_NANOS);
@@ -127,7 +131,7 @@ final class Heartbeats {
   boolean askForNews(int peer) {
     if (contact.wasEverAnswered()) {
       node.marks().hit("node.peer_ahead");
-      compose(heartbeat -> node.peers().send(peer, heartbeat));
+      beatTo(peer);
     }
     return contact.wasEverAnswered();
   }

@@ -39,7 +39,7 @@ final class NodeParts {
     formerVoters = new FormerVoterWatch(node, folder);
     splits = new SplitNews(node);
     processId = node.host().random().nextLong();
-    logs = new LogLoops(node, logHosts, processId, reads, this::beatSoon);
+    logs = new LogLoops(node, logHosts, processId, reads, this::beatSoon, this::beatTo);
     replicas = new Replicas(node, state, logs, this::beatSoon, founding::nodes);
     heartbeats = new Heartbeats(node, contact, state.gate(), replicas, logs, folder.probe);
     store = new MetadataStore(node, folder, state, replicas, logs, heartbeats);
@@ -52,6 +52,10 @@ final class NodeParts {
 
   private void beatSoon() {
     heartbeats.beatSoon();
+  }
+
+  private void beatTo(int peer) {
+    heartbeats.beatTo(peer);
   }
 
   void tick() {

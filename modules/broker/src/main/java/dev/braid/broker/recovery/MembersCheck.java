@@ -43,6 +43,7 @@ public final class MembersCheck {
   private boolean vouched;
   private boolean asking;
   private boolean unanswered;
+  private int turn;
   private long askPeersAt = Long.MIN_VALUE;
 
   public MembersCheck(LogContext node, ReplicaContext context, Replica replica) {
@@ -200,5 +201,22 @@ public final class MembersCheck {
   private void onUnanswered() {
     asking = false;
     unanswered = true;
+    if (!passed && node.facts().controllerAnswers(node.nanos())) {
+      askOthers();
+    }
+  }
+
+  /**
+   * A node turns to others by itself only once the controller is silent. One whose leader answers
+   * heartbeats may still lack the majority for a read.
+   */
+  private void askOthers() {
+    List<ReplicaId> voters = replica.voters();
+    if (countOnTheController(node, voters) > 0) {
+      List<NodeStatus> others = othersThan(voters).filter(NodeStatus::up).toList();
+      for (int i = 0; i < Math.min(FEWEST_OTHERS, others.size()); i++) {
+        node.peers().beatTo(others.get(Math.floorMod(turn++, others.size())).id());
+      }
+    }
   }
 }

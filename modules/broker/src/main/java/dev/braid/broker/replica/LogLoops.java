@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -55,7 +56,8 @@ public final class LogLoops {
       List<LogHost> hosts,
       long processId,
       LinearizableReads reads,
-      Runnable beatSoon) {
+      Runnable beatSoon,
+      IntConsumer beatTo) {
     this.node = node;
     RewriteBudget rewrites = new RewriteBudget();
     int count = Math.max(1, hosts.size());
@@ -65,11 +67,12 @@ public final class LogLoops {
             Optional.empty(),
             new LogLoop.Shares(count, rewrites, processId),
             reads,
-            beatSoon);
+            beatSoon,
+            beatTo);
     links.add(own);
     for (LogHost host : hosts) {
       var shares = new LogLoop.Shares(count, rewrites.forAnotherLoop(), processId + links.size());
-      links.add(new LoopLink(node, Optional.of(host), shares, reads, beatSoon));
+      links.add(new LoopLink(node, Optional.of(host), shares, reads, beatSoon, beatTo));
     }
   }
 

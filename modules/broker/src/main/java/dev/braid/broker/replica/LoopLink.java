@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /**
  * The two queues between a node and one {@link LogLoop}. On the node's own loop they are calls.
@@ -27,6 +28,7 @@ final class LoopLink {
   private final NodeContext node;
   private final LinearizableReads reads;
   private final Runnable beatSoon;
+  private final IntConsumer beatTo;
   private final LogHost host;
   private final boolean isNodesOwn;
 
@@ -56,11 +58,13 @@ final class LoopLink {
       Optional<LogHost> apart,
       LogLoop.Shares shares,
       LinearizableReads reads,
-      Runnable beatSoon) {
+      Runnable beatSoon,
+      IntConsumer beatTo) {
     this.node = node;
     this.isNodesOwn = apart.isEmpty();
     this.reads = reads;
     this.beatSoon = beatSoon;
+    this.beatTo = beatTo;
     this.host =
         apart.orElseGet(
             () -> new LogHost(node.host(), node.disk(), Runnable::run, Runnable::run, it -> it));
@@ -238,6 +242,11 @@ final class LoopLink {
     @Override
     public void beatSoon() {
       back(beatSoon);
+    }
+
+    @Override
+    public void beatTo(int peer) {
+      back(() -> beatTo.accept(peer));
     }
 
     @Override
