@@ -54,3 +54,11 @@ None of these was traced or shown.
 - Another mirror's copier that joins again during a switch may stall it behind the fence. A mirror that is overtaken there is told to start again, which a fenced source may not allow.
 - A gateway may blame a worker's link when another worker of its process holds the interpreter's lock.
 - `ProgramSink.kill` lists the descendants of a process that may have ended, and whose ID may be in use again.
+
+## Since fb4bf858
+
+- By reading, a group that starts at the end may still skip messages after a log has gone back. A controller's update with a gap counts as an answer, though nothing of it is applied, and `MembersCheck` then no longer suspects an old catalog. It is not known to be reachable.
+- `ReliefTest.nothingMovesWhenEveryBrokerIsAsFull` fails on about one seed in six: a full log sheds to another.
+- With nodes that saw four cores, `PageTest`'s lanes twice failed to merge from 8 to 6 in two minutes. It passes on eight.
+- A partitioned copy that waits at its quota was 38 s behind while health passed. Only its copier's log named the quota.
+- fb4bf858's TypeScript client once overlapped a blocked call on today's nodes, after two kills. It was not tried on its own release's.

@@ -1420,8 +1420,8 @@ No second reader has seen these:
 
 ## Surges
 
-No second reader has seen these.
-
-- The marks of `sale-in-a-new-lane` and `sale-waits-beside-slow-disks` now accept a pass. Both depend on the seed, as their pages say, and passed once leases had changed their traces. Neither bug is fixed, and nothing else in the tests changed.
+- The marks of `sale-in-a-new-lane` and `sale-waits-beside-slow-disks` now accept a pass. Both depend on the seed, as their pages say, and passed once leases had changed their traces. Neither bug is fixed, and nothing else in the tests changed. **Second reader:** Weaker, but acceptable. No new failure is accepted, and about half of all seeds fail.
+- So does the mark of `deaf-leader-delays-delivery`, whose own seed now passes. **Second reader:** Weaker, and the least justified, since only 3 seeds of 100 fail. An unmarked case, and a marked one on a failing seed, would be stricter.
+- A second reader found the shared set-up of `LaterHistoryTest` and `LostLineageTest`, and the renames in `PastBug`, `ControllerWaitsTest` and `InvariantsTest`, as strict.
 - The scorecard and the benchmark judge the largest other key by itself, which is stricter.
 - `ReliefTest.nothingMovesWhenEveryBrokerIsAsFull` is unchanged, but fails on about one seed in six, both before and after surges: a full log sheds to another. It failed on its own seed on one build. That has not been traced.

@@ -66,4 +66,4 @@ A running client refuses a node that has missed the whole of the controller's mo
 
 ## Test
 
-`RetiredControllerTest`, with a marked test for the case that is left; `RetiredLogTest` and `ListedFoldersTest`; on real processes, `LostNewsIT`.
+`RetiredControllerTest`, with a marked test for the case that is left; `RetiredLogTest`, `HungDiskRepairTest` for a controller that answers but cannot read, and `ListedFoldersTest`; on real processes, `LostNewsIT`.
