@@ -45,7 +45,7 @@ Nodes 1 and 3 were right to wait: after a restart of all three, each [needs both
 ## One queue
 
 `.ci/run` took over 30 minutes on 32 cores. It built the tree four times, gave 12 cores to Maven and 20 to the slow classes whatever either had left to do, and ended with three serial steps.
-Now `mvn verify` is the only build of the tree, and the first job of `.ci/queue`. Every figure here is from five cores, most of them shared with other jobs. **The whole was not run on 32 cores before this was written.**
+Now `mvn verify` is the only build of the tree, and the first job of `.ci/queue`. Every figure here is from five cores, most of them shared with other jobs.
 
 | where the time goes | measured |
 | --- | --- |
@@ -71,3 +71,13 @@ Now `mvn verify` is the only build of the tree, and the first job of `.ci/queue`
   **Why the lanes do not merge with two loops is not traced,** and may be a bug.
 - **Nothing was dropped.** By the old rules and the new, the same 616 classes run, with the same tagged parts, and none twice. `SeedsTest` is unchanged, and `FewSeedsTest` adds 100 seeds for `mvn verify`.
   Each run checks that Maven left a report for every class that is no job. Planted classes that skip, abort, fail or hang each failed the queue, and were named.
+
+### On 32 cores
+
+The whole queue ran once, and **had not quite ended after 38 minutes,** so it is no quicker than before, and misses the aim of 20. It was held for 8 of them from starting new jobs, to let the simulations finish, but the cores stayed over 90% busy.
+
+- **The CPU is the limit, and not the order.** Real classes alone took about 30,000 s of it, `SeedsTest` 6,900 and `PastBugsTest` 5,700. Twenty minutes of 32 cores is 38,400.
+- **Most cores idle for the first five minutes,** since each module's tests run before the next module compiles.
+- **The simulations get almost nothing until the real classes end,** so their failures come last. `PlantedBugsTest` was the tail: its hunts share one JVM with a serial collector.
+
+To go further, classes of real processes must cost less. Each starts cold JVMs, whose compiling is probably most of that.

@@ -51,7 +51,11 @@ Short calls cost the sale something: with long calls its workers did 91% of thei
 
 ## On real processes
 
-**The full-size workloads have not run on this design.** One small run did, in turn with fb4bf858, with three brokers and all clients on four cores: 3,000 a second, a sale of 25,000, and 20 workers that take 16,000. Both were safe, and no send failed.
+`sale-beyond-the-ledger` and `flash-sale` [ran once each](../docs/performance.md#beside-the-last-release), in turn with fb4bf858. In the first, other keys' worst second fell from 10.6 s to 68 ms: 24 for lane-mates, 68 for the largest other key, and 60 for new neighbours.
+**That misses 50 ms, in one second of the ramp.** There the late messages spent 47 ms before their leader read them, and 8 in the worker, so what is left is the node's queue, and not the ledger's. Every other second was under 35 ms.
+`real-ledger`, `failover-at-peak` and `oversized-sale` have not run on this design.
+
+Before that, one small run was made in turn with fb4bf858, with three brokers and all clients on four cores: 3,000 a second, a sale of 25,000, and 20 workers that take 16,000. Both were safe, and no send failed.
 
 | | other keys' worst second, ms | the same, to acknowledgement | workers busy in the backlog |
 | --- | ---: | ---: | ---: |
