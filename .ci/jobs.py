@@ -23,7 +23,7 @@ Kind = Literal["build", "real", "sim", "check"]
 ALONE = {"LastReleaseIT", "PageTest", "clients"}
 
 # These run seeds on every core.
-WIDE = {"SeedsTest", "PastBugsTest"}
+WIDE = {"PlantedBugsTest", "SeedsTest", "PastBugsTest"}
 
 
 def lines_of(name: str) -> list[str]:
