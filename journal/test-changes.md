@@ -1425,3 +1425,7 @@ No second reader has seen these:
 - A second reader found the shared set-up of `LaterHistoryTest` and `LostLineageTest`, and the renames in `PastBug`, `ControllerWaitsTest` and `InvariantsTest`, as strict.
 - The scorecard and the benchmark judge the largest other key by itself, which is stricter.
 - `ReliefTest.nothingMovesWhenEveryBrokerIsAsFull` is unchanged, but fails on about one seed in six, both before and after surges: a full log sheds to another. It failed on its own seed on one build. That has not been traced.
+
+## Set-ups that raced
+
+- `SafeDefaultsIT.theLastMessageOfASlicedLaneIsNotDeleted` waited for a lag of zero, and then asserted that the lane was still in slices. They rejoin at about that moment, and once did so first. It now sends its backlog again until one view shows both. The last message, the deletion and the verdict are unchanged.

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -73,12 +74,8 @@ class SafeDefaultsIT {
         workers.add(workerThatHoldsTheLast(mayFinish));
         workers.getLast().ready().join();
       }
-      for (int i = 0; i < 4_000; i++) {
-        var _ = producer.send(Message.of("shop", "order-" + i % 500, new byte[0]));
-      }
-      producer.flush();
-      Wait.until(() -> assertThat(lag().group().lagMessages()).isZero());
-      assertThat(lag().lanes()).anyMatch(it -> it.slices() > 2);
+      // Slices rejoin once they have caught up, which may be before the lag is next seen.
+      Wait.until(() -> assertThat(afterABacklog(producer).lanes()).anyMatch(it -> it.slices() > 2));
       producer.send(Message.of("shop", "last", new byte[0])).join();
 
       assertThat(braid.fail(1, "topic delete sale" + seeds, "")).contains("unread");
@@ -87,6 +84,17 @@ class SafeDefaultsIT {
       workers.forEach(Worker::close);
     }
     braid.text("topic delete sale" + seeds);
+  }
+
+  /** Sends a backlog, and returns the first view in which the group has handled it. */
+  private GroupLag afterABacklog(Producer producer) {
+    for (int i = 0; i < 4_000; i++) {
+      var _ = producer.send(Message.of("shop", "order-" + i % 500, new byte[0]));
+    }
+    producer.flush();
+    AtomicReference<GroupLag> seen = new AtomicReference<>();
+    Wait.until(() -> assertThat(seen.updateAndGet(_ -> lag()).group().lagMessages()).isZero());
+    return seen.get();
   }
 
   private Worker workerThatHoldsTheLast(CountDownLatch mayFinish) {
