@@ -20,6 +20,7 @@ import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -147,6 +148,17 @@ public interface Admin extends AutoCloseable {
    * Those sub-keys wait, in order, and nothing is skipped. It is an exception to parents first.
    */
   void passStuck(String topic, String group, boolean on);
+
+  /**
+   * Spreads a key over at least so many lanes of its own, and keeps them from merging until then.
+   * It replaces any earlier call for the key, and returns once the key is spread.
+   *
+   * @param ways 2 to 32
+   */
+  void splitKey(String topic, String key, int ways, Instant until);
+
+  /** Lets a key that {@link #splitKey} has spread merge again, once it is quiet. */
+  void releaseKey(String topic, String key);
 
   void splitLane(long lane, int ways);
 

@@ -29,6 +29,7 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -218,6 +219,16 @@ final class BlockingAdmin implements Admin {
   @Override
   public void passStuck(String topic, String group, boolean on) {
     call(new Operation.PassStuck(topic, group, on), Result.Done.class);
+  }
+
+  @Override
+  public void splitKey(String topic, String key, int ways, Instant until) {
+    call(new Operation.SplitKey(topic, key, ways, until.toEpochMilli()), Result.Done.class);
+  }
+
+  @Override
+  public void releaseKey(String topic, String key) {
+    call(new Operation.ReleaseKey(topic, key), Result.Done.class);
   }
 
   @Override

@@ -34,6 +34,9 @@ public final class Limits {
   /** The largest frame that a node may send. */
   public static final int FRAME_BYTES = PAYLOAD_BYTES + 1024;
 
+  /** The most parts into which one split may cut a key. */
+  public static final int SPLIT_WAYS = 32;
+
   /** The most lanes that one merge may join. More than this merge in stages. */
   public static final int MERGE_LANES = 256;
 

@@ -55,6 +55,22 @@ public final class Units {
     return start.startMillis() == GroupSettings.END ? Long.MAX_VALUE : start.startMillis();
   }
 
+  /** A time with its zone, or how long from now. */
+  public static Instant parseUntil(String text, Instant now) {
+    try {
+      return DURATION.matcher(text).matches()
+          ? now.plus(parseDuration(text))
+          : Instant.ofEpochMilli(OffsetDateTime.parse(text).toInstant().toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "'"
+              + text
+              + "' is not a time with its zone, such as 2027-11-26T20:00+01:00, or a span such as"
+              + " 3h",
+          e);
+    }
+  }
+
   public static String start(long millis) {
     if (millis == GroupSettings.BEGINNING || millis == GroupSettings.END) {
       return millis == GroupSettings.END ? "the end" : "the beginning";

@@ -46,6 +46,7 @@ class CommandLineIT {
     groupsReadAndSeek();
     aGroupPastItsLimitIsStopped();
     hotKeysAreSeen();
+    aKeyIsAnnouncedAndReleased();
 
     assertThat(braid.json("cluster up --nodes 4").get("nodes").asInt()).isEqualTo(4);
     assertThat(braid.text("node drain 1 --wait 90s")).contains("is drained");
@@ -78,6 +79,20 @@ class CommandLineIT {
     assertThat(braid.json("lane tree pay").get("seals").findValuesAsText("kind"))
         .startsWith("SPLIT")
         .endsWith("MERGE");
+  }
+
+  private void aKeyIsAnnouncedAndReleased() {
+    braid.text("topic create fair --lanes 1");
+    assertThat(braid.fail(1, "key split fair shop --ways 4 --until tonight", ""))
+        .contains("a time with its zone");
+    braid.text("key split fair shop --ways 4 --until 2h");
+    Wait.until(
+        () ->
+            assertThat(braid.run("topic describe fair", "").out())
+                .containsPattern("(?s)ANNOUNCED KEY.* 4 +4 "));
+    braid.text("key release fair shop");
+    assertThat(braid.json("topic describe fair").get("announced")).isEmpty();
+    braid.text("topic delete fair --force");
   }
 
   private void groupsReadAndSeek() {

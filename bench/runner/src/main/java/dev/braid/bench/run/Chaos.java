@@ -63,7 +63,8 @@ public final class Chaos {
               random.nextInt(4, 12),
               random.nextInt(3),
               key.equals("damson") ? "alder" : null,
-              random.nextInt(4) == 0 ? 0.05 : 0));
+              random.nextInt(4) == 0 ? 0.05 : 0,
+              0));
     }
     // The faults listed are never armed. They tell the run to be ready for their kinds.
     List<Fault> kinds =

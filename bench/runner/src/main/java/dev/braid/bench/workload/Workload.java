@@ -72,7 +72,8 @@ public record Workload(
       double holdSeconds,
       double decaySeconds,
       String beside,
-      double singleOrderShare) {
+      double singleOrderShare,
+      int announcedWays) {
     public double holdFromSeconds() {
       return atSeconds + rampSeconds;
     }
@@ -106,7 +107,8 @@ public record Workload(
           holdSeconds,
           decaySeconds,
           beside,
-          singleOrderShare);
+          singleOrderShare,
+          announcedWays);
     }
   }
 

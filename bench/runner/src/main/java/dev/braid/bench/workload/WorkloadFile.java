@@ -12,6 +12,7 @@ import dev.braid.bench.workload.Workload.Producers;
 import dev.braid.bench.workload.Workload.Surge;
 import dev.braid.bench.workload.Workload.Topic;
 import dev.braid.bench.workload.Workload.Traffic;
+import dev.braid.protocol.Limits;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -141,6 +142,10 @@ public final class WorkloadFile {
           && Stream.iterate(beside.text(), Objects::nonNull, besides::get).anyMatch(key::equals)) {
         throw beside.error("goes round in a circle");
       }
+      Yaml announced = surge.get("announced_ways");
+      if (announced.isGiven() && beside.isGiven()) {
+        throw announced.error("cannot go with beside, which renames the key");
+      }
       Yaml share = surge.get("single_order_share");
       if (share.numberOrZero() > 1) {
         throw share.error("must be from 0 to 1");
@@ -155,7 +160,8 @@ public final class WorkloadFile {
               surge.get("hold_s").number(),
               surge.get("decay_s").numberOrZero(),
               beside.isGiven() ? beside.text() : null,
-              share.numberOrZero()));
+              share.numberOrZero(),
+              announced.isGiven() ? announced.integer(2, Limits.SPLIT_WAYS) : 0));
     }
     return surges;
   }

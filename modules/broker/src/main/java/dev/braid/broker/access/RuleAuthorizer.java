@@ -334,6 +334,8 @@ final class RuleAuthorizer implements Authorizer {
           need(Action.ADMINISTER, it.topic())
               .or(() -> need(Action.ADMINISTER, it.topic() + Partitioning.SUFFIX));
       case Operation.AlterTopic it -> need(Action.ADMINISTER, it.topic());
+      case Operation.SplitKey it -> need(Action.ADMINISTER, it.topic());
+      case Operation.ReleaseKey it -> need(Action.ADMINISTER, it.topic());
       case Operation.DeleteTopic it -> need(Action.ADMINISTER, it.topic());
       case Operation.SeekGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.DeleteGroup it -> need(Action.ADMINISTER, it.topic());

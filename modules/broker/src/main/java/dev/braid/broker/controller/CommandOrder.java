@@ -114,6 +114,8 @@ final class CommandOrder {
       case Operation.CreateTopic it -> "topic " + it.topic();
       case Operation.CreatePartitions it -> "topic " + it.topic() + Partitioning.SUFFIX;
       case Operation.AlterTopic it -> "topic " + it.topic();
+      case Operation.SplitKey it -> "topic " + it.topic();
+      case Operation.ReleaseKey it -> "topic " + it.topic();
       case Operation.DeleteTopic it -> "topic " + it.topic();
       case Operation.EnsureGroup it -> "topic " + it.topic();
       case Operation.SeekGroup it -> "topic " + it.topic();

@@ -84,6 +84,9 @@ final class Decisions {
       case Operation.CreateTopic create -> createTopic(create);
       case Operation.CreatePartitions it -> withTopic(it.topic(), topic -> partition(topic, it));
       case Operation.AlterTopic alter -> withTopic(alter.topic(), topic -> alter(topic, alter));
+      case Operation.SplitKey it ->
+          withAnnouncements(it.topic(), keys -> keys.announce(it, tenant));
+      case Operation.ReleaseKey it -> withAnnouncements(it.topic(), keys -> keys.release(it));
       case Operation.DeleteTopic delete -> withTopic(delete.topic(), this::deleteTopic);
       case Operation.EnsureGroup ensure ->
           withTopic(ensure.topic(), topic -> ensureGroup(topic, ensure));
@@ -418,6 +421,10 @@ final class Decisions {
         .topic(name)
         .map(then)
         .orElseGet(() -> Decision.refuse(Problem.Code.UNKNOWN_TOPIC, "there is no topic " + name));
+  }
+
+  private Decision withAnnouncements(String name, Function<AnnouncementDecisions, Decision> then) {
+    return withTopic(name, it -> then.apply(new AnnouncementDecisions(metadata, it, nowMillis)));
   }
 
   private Decision withGroup(String topic, String name, Function<GroupInfo, Decision> then) {

@@ -70,6 +70,11 @@ final class HeldAnswers {
           case Operation.PassStuck it -> untilLogsOf(it.topic());
           case Operation.SetDeadLetters it -> untilLogsOf(it.topic());
           case Operation.AlterTopic it -> untilLogsOf(it.topic());
+          case Operation.ReleaseKey it -> untilLogsOf(it.topic());
+          case Operation.SplitKey it -> {
+            Supplier<Optional<Result>> adopted = untilLogsOf(it.topic());
+            yield () -> adopted.get().or(() -> AnnouncementDecisions.unmet(metadata, it));
+          }
           default -> Optional::empty;
         };
     return () ->

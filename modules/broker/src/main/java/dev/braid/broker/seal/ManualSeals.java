@@ -56,6 +56,11 @@ public final class ManualSeals {
     } else if (lanes.stream().anyMatch(lane -> lane.role() == TopicRole.PARTITIONED)) {
       done.accept(
           Result.Failed.of(Problem.Code.INVALID, "a partition never splits, moves or merges"));
+    } else if (operation instanceof Operation.MergeLanes
+        && lanes.stream().map(Lane::info).anyMatch(new AnnouncedKeys(context)::hold)) {
+      done.accept(
+          Result.Failed.of(
+              Problem.Code.INVALID, "an announced key is among them: release it first"));
     } else if (lanes.stream().anyMatch(sealer::isSealing)) {
       done.accept(
           Result.Failed.of(Problem.Code.UNAVAILABLE, "a seal is already under way among " + ids));

@@ -215,7 +215,8 @@ final class MergePolicy {
   private boolean isReady(Lane lane, long quietSince) {
     return context.nanos() - quietSince >= waitNanos(lane)
         && !calms.get(lane.id()).waitsForGroup
-        && isAutomatic(lane);
+        && isAutomatic(lane)
+        && !new AnnouncedKeys(context).hold(lane.info());
   }
 
   private long waitNanos(Lane lane) {

@@ -4,6 +4,7 @@ import dev.braid.protocol.Quantity;
 import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.view.AnnouncedKey;
 import dev.braid.view.LaneRow;
 import dev.braid.view.Snapshot;
 import dev.braid.view.TopicRow;
@@ -24,7 +25,7 @@ final class TopicCommand {
     OFF
   }
 
-  record Described(TopicRow topic, List<LaneRow> lanes) {}
+  record Described(TopicRow topic, List<LaneRow> lanes, List<AnnouncedKey> announced) {}
 
   static final class Changes {
     @Option(
@@ -112,11 +113,15 @@ final class TopicCommand {
     TopicInfo topic = now.topic(name);
     TopicRow row = TopicRow.of(now, topic);
     List<LaneRow> lanes = LaneRow.open(now, topic);
+    List<AnnouncedKey> announced = AnnouncedKey.of(now, topic, System.currentTimeMillis());
     cluster.show(
         now,
         List.of(topic),
-        new Described(row, lanes),
-        TopicRow.table(List.of(row)) + "\n" + LaneRow.table(lanes));
+        new Described(row, lanes, announced),
+        TopicRow.table(List.of(row))
+            + "\n"
+            + LaneRow.table(lanes)
+            + (announced.isEmpty() ? "" : "\n" + AnnouncedKey.table(announced)));
   }
 
   @Command(description = "Changes a topic's retention, quotas or splitting.")

@@ -1,6 +1,7 @@
 package dev.braid.protocol.model;
 
 import dev.braid.protocol.codec.Since;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -11,6 +12,7 @@ import java.util.Optional;
  * @param closing whether its writes wait, while the controller decides on a delete that must drop
  *     nothing unread
  * @param partitioning empty unless it is another topic's partitioned copy
+ * @param announcements one that has ended stays, with no effect, until the next is made or released
  */
 public record TopicInfo(
     int id,
@@ -20,7 +22,8 @@ public record TopicInfo(
     long createdMillis,
     @Since(4) String owner,
     @Since(5) boolean closing,
-    @Since(Partitioning.FORMAT) Optional<Partitioning> partitioning) {
+    @Since(Partitioning.FORMAT) Optional<Partitioning> partitioning,
+    @Since(Announcement.FORMAT) List<Announcement> announcements) {
   public TopicInfo(
       int id,
       String name,
@@ -29,7 +32,16 @@ public record TopicInfo(
       long createdMillis,
       String owner,
       boolean closing) {
-    this(id, name, startingLanes, settings, createdMillis, owner, closing, Optional.empty());
+    this(
+        id,
+        name,
+        startingLanes,
+        settings,
+        createdMillis,
+        owner,
+        closing,
+        Optional.empty(),
+        List.of());
   }
 
   public TopicInfo(
@@ -46,21 +58,51 @@ public record TopicInfo(
 
   public TopicInfo withName(String value) {
     return new TopicInfo(
-        id, value, startingLanes, settings, createdMillis, owner, false, partitioning);
+        id,
+        value,
+        startingLanes,
+        settings,
+        createdMillis,
+        owner,
+        false,
+        partitioning,
+        announcements);
   }
 
   public TopicInfo withClosing(boolean value) {
     return new TopicInfo(
-        id, name, startingLanes, settings, createdMillis, owner, value, partitioning);
+        id,
+        name,
+        startingLanes,
+        settings,
+        createdMillis,
+        owner,
+        value,
+        partitioning,
+        announcements);
   }
 
   public TopicInfo withSettings(TopicSettings value) {
-    return new TopicInfo(id, name, startingLanes, value, createdMillis, owner, false, partitioning);
+    return new TopicInfo(
+        id, name, startingLanes, value, createdMillis, owner, false, partitioning, announcements);
   }
 
   public TopicInfo withPartitioning(Partitioning value) {
     return new TopicInfo(
-        id, name, startingLanes, settings, createdMillis, owner, closing, Optional.of(value));
+        id,
+        name,
+        startingLanes,
+        settings,
+        createdMillis,
+        owner,
+        closing,
+        Optional.of(value),
+        announcements);
+  }
+
+  public TopicInfo withAnnouncements(List<Announcement> value) {
+    return new TopicInfo(
+        id, name, startingLanes, settings, createdMillis, owner, false, partitioning, value);
   }
 
   /** Whether it is the partitioned copy of the topic with this ID. */

@@ -24,6 +24,7 @@ import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.TopicSettings;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,12 @@ final class BraidControl implements Control {
     workload.groups().stream()
         .filter(group -> group.startAtSeconds() == null)
         .forEach(group -> admin.ensureGroup(Target.TOPIC, group.name(), GroupSettings.DEFAULT));
+    for (Workload.Surge surge : workload.surges()) {
+      if (surge.announcedWays() > 0) {
+        Instant until = Instant.now().plus(Duration.ofDays(1));
+        admin.splitKey(Target.TOPIC, surge.key(), surge.announcedWays(), until);
+      }
+    }
     view = admin.cluster();
   }
 
