@@ -329,18 +329,11 @@ final class RuleAuthorizer implements Authorizer {
           Operation.DismissFolder _,
           Operation.RaiseFormat _ ->
           need(Action.ADMINISTER, Rules.ALL);
-      case Operation.CreateTopic it -> need(Action.ADMINISTER, it.topic());
+      case Operation.OnTopic it -> need(Action.ADMINISTER, it.topic());
       case Operation.CreatePartitions it ->
           need(Action.ADMINISTER, it.topic())
               .or(() -> need(Action.ADMINISTER, it.topic() + Partitioning.SUFFIX));
-      case Operation.AlterTopic it -> need(Action.ADMINISTER, it.topic());
-      case Operation.SplitKey it -> need(Action.ADMINISTER, it.topic());
-      case Operation.ReleaseKey it -> need(Action.ADMINISTER, it.topic());
-      case Operation.DeleteTopic it -> need(Action.ADMINISTER, it.topic());
       case Operation.SeekGroup it -> need(Action.ADMINISTER, it.topic());
-      case Operation.DeleteGroup it -> need(Action.ADMINISTER, it.topic());
-      case Operation.PassStuck it -> need(Action.ADMINISTER, it.topic());
-      case Operation.LimitGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.EnsureGroup it ->
           need(Action.ADMINISTER, it.topic())
               .flatMap(_ -> needToJoin(it.topic(), it.topic(), it.group()));
@@ -360,7 +353,6 @@ final class RuleAuthorizer implements Authorizer {
       case Operation.SetRole it ->
           need(Action.ADMINISTER, it.topic())
               .or(() -> need(Action.ADMINISTER, it.role().nameOf(it.topic(), it.tag())));
-      case Operation.FollowGroup it -> need(Action.ADMINISTER, it.topic());
       case Operation.WriteStandby it ->
           need(Action.ADMINISTER, it.topic())
               .or(

@@ -111,21 +111,13 @@ final class CommandOrder {
 
   private static String subjectOf(Operation operation) {
     return switch (operation) {
-      case Operation.CreateTopic it -> "topic " + it.topic();
+      case Operation.OnTopic it -> "topic " + it.topic();
       case Operation.CreatePartitions it -> "topic " + it.topic() + Partitioning.SUFFIX;
-      case Operation.AlterTopic it -> "topic " + it.topic();
-      case Operation.SplitKey it -> "topic " + it.topic();
-      case Operation.ReleaseKey it -> "topic " + it.topic();
-      case Operation.DeleteTopic it -> "topic " + it.topic();
       case Operation.EnsureGroup it -> "topic " + it.topic();
       case Operation.SeekGroup it -> "topic " + it.topic();
-      case Operation.DeleteGroup it -> "topic " + it.topic();
-      case Operation.PassStuck it -> "topic " + it.topic();
-      case Operation.LimitGroup it -> "topic " + it.topic();
       case Operation.SetDeadLetters it -> "topic " + it.topic();
       case Operation.FinishRestore it -> "topic " + it.topic();
       case Operation.SetRole it -> "topic " + TopicRole.ownName(it.topic());
-      case Operation.FollowGroup it -> "topic " + it.topic();
       case Operation.DrainNode it -> "node " + it.node();
       default -> "";
     };
