@@ -58,9 +58,12 @@ class OpenBugsIT {
     assertRight(bug);
   }
 
+  /**
+   * In a copy, since the checkout's {@code braid} would rebuild jars that other tests are using.
+   */
   static void assertRight(String bug) throws Exception {
     Process run =
-        new ProcessBuilder(SCRIPTS.resolve("run").toString(), ROOT.toString(), bug)
+        new ProcessBuilder(ROOT.resolve(".ci/apart").toString(), "testing/repro/run", ".", bug)
             .redirectErrorStream(true)
             .start();
     String said = run.inputReader().readAllAsString();
