@@ -49,7 +49,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The flat producer](flat-producer.md): batches in both directions, and why there is no ring
 - [Waiting for room](waiting-for-room.md): a send gets its ID before it waits, and only the next thread is woken
 - [Named producers](named-producers.md): watermarks belong to positions, and follow a seal in pages; and [a review of their first form](review-named.md)
-- [Second copies of a replay](second-copies.md): a change of principal, and names that a log has dropped
+- [Second copies of a replay](second-copies.md): a change of principal, rows that have expired, and names that a log has dropped
 - [Unproved rows](unproved-rows.md): why a replay confirms nothing that it cannot prove
 - [Proving duplicates](proving-duplicates.md): the leader reads the record back
 - [Clients go around a node that they cannot use](unusable-nodes.md)

@@ -1,6 +1,6 @@
 # Second copies of a replay
 
-[named-replay-stored-again](bugs/named-replay-stored-again.md) had two causes. Its page argued that neither could be fixed, and both arguments assumed that the cluster must store whatever it cannot rule out. The options here were weighed by reasoning. Only the chosen ones were built.
+[named-replay-stored-again](bugs/named-replay-stored-again.md) had two causes. Its page argued that neither could be fixed, and both arguments assumed that the cluster must store whatever it cannot rule out. The options here were weighed by reasoning. Only the chosen ones were built, and none was timed.
 
 ## A change of principal
 
@@ -11,16 +11,33 @@ A service is renamed from `a` to `b`, and replays row 51. Or `b` is a second ser
 | Refuse a name that another principal holds | `a` stops `b` by taking its name first, and two that share one stop at the upgrade |
 | Refuse it only once `a` may no longer produce | No live principal can abuse it. But it misses the usual order: add `b`, restart the service, and only then remove `a` |
 | Refuse only the very message that `a` has stored | `a` would have to know `b`'s first row. But it misses an expired row, and lets `b` store the rows around it under new IDs |
-| **The second where it applies, and otherwise the third** | Chosen, for names that are new to a log |
-| Check every name, and not only new ones | Two that share a name would search after each failover, and stop at the first equal rows |
+| The second where it applies, and otherwise the third, for names that are new to a log | Built first, and wrong twice. A principal that had left [stopped its namesakes](bugs/departed-namesake-stops-a-producer.md), and copies under both [stored every row twice](bugs/renamed-replay-stored-again.md) once both names were known |
+| **The third, for every row, until the two differ in one. Report what cannot be compared** | Chosen. We had guessed that two that share a name would search after each failover, and stop at the first equal rows. A committed note that they differ prevents both |
+| The same, but refuse what cannot be compared | No second copy at all. But a second service called `outbox` could not start in any topic that is older than its retention |
+| Try every principal for every name, at each election | It needs no note of who shares. But an ID takes 256 hashes, and a leader would compute 20,000 for each principal as it takes over |
 | Search for equal contents under any name | It needs no names, but every new name would wait for a search of its lane |
 | A register of names in the controller | A first write would wait for the controller |
 
 An ID is a hash, so a log must guess a namesake's principal to find it. It tries the unnamed one, those in the rules, and those that it has noted in the topic. A tag of the name in each row of watermarks would need no guess, but it needs an index, changes a fixed layout, and is missing from rows that are inferred from copies.
 
-The search for a live namesake's copy ends after 3 s, or `a` could hold `b` up with a long lane. A refusal does tell `b` that `a` has sent that very message. It does not say who `a` is.
+Namesakes can also meet in a merge, where neither name is new. So a name tries the principals again whenever it writes outside the positions that it has used in that log. It misses a pair that meets within those, if neither was ever known where the other wrote.
+
+A row waits 3 s at most, or `a` could hold `b` up with a long lane. It waits even if its copy is known to have expired, since a replay's later rows arrive meanwhile, and the watermarks have the digest of `a`'s last. A refusal does tell `b` that `a` has sent that very message. It does not say who `a` is.
 
 Logs decide apart, so one may store a row for `b` while another refuses. Under the alias that row would be stored again. So a row that `b`'s own watermarks cover is unproved there.
+
+## Rows that had expired
+
+A copy infers watermarks from its messages, so it [knew nothing](bugs/expired-replay-stored-again.md) of rows that had expired at the source.
+
+| option | verdict |
+| --- | --- |
+| A restore reads the whole archive | With 90 days kept and one retained, it reads 90 times as much, in a disaster. It misses what expired before the archive began, and does nothing for a mirror. It is now the fallback for an archive with no names |
+| Watermarks in each manifest | 20,000 names, three times a second |
+| Carry the source's watermarks at once | They cover rows that are yet to be copied, which a replay could then not fill in |
+| **Read them, wait until the copiers have passed all that the topic then had, and carry them** | Chosen. They arrive as inferred marks, so a switch still overrules them |
+
+A copy that begins after rows have expired also gets them at once, before its first message. Until it has caught up, one of two things is wrong: an expired row is stored again in silence, or an uncopied one is unproved. The second is loud.
 
 ## A name that was dropped
 
@@ -32,6 +49,6 @@ Logs decide apart, so one may store a row for `b` while another refuses. Under t
 | **A Bloom filter, and a search on a hit** | Chosen. By calculation, 2²¹ bits and three probes take one new name in 65 for a dropped one at 200,000 drops |
 
 The filter fills with age. That costs time and never an answer, and only in topics that have dropped names.
-The search commits what it finds as inferred watermarks, so the usual checks then judge the replay.
+The search commits what it finds as inferred watermarks, so the usual checks then judge the replay. If a lane retains none of the name's rows, [nothing can](bugs/unprovable-replay-stored-again.md), and health says so. A false hit of the filter is reported too.
 
 **What is left.** Once the name has stored a row in a log, that log takes its watermarks for whole. A lane that arrives from another log that had dropped the name is read only if it comes within a minute, under the same leader.

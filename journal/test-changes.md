@@ -1407,6 +1407,7 @@ No second reader has seen these:
 | `LastReleaseIT` | Rolls from fb4bf858 in format 5, and not from a5a6928b in format 4 | As strict: only the release and its format changed. Nothing now rolls real nodes from format 4, which the manual no longer offers |
 | Named producers' simulations | Since [nothing is presumed](unproved-rows.md), `SkippedRowsTest`, `ProvedDuplicatesTest`, `SpareNamesTest` and `DisagreeingCopiesTest` want "unproved" where they wanted a presumed duplicate, or "unknown" under `replaying`. The test of a copy of a copy wants its gap reported, and no longer filled in. The marked tests of two limits now assert the true answers. `copies/Replay.java` goes on past an unproved row | As strict where a row must not be confirmed, and `fresh-skip-is-presumed-stored` is stricter. `UNPROVED` no longer shows whether the node refused the row or acknowledged it, so that rests on one test's mark, and on `lone-skip-is-presumed-stored` with the released client. Three marked tests are weaker, by design: they no longer want a conflict across logs, a conflict in format 4, or a gap filled. The guide states each |
 | Second copies | The two marked tests of named-replay-stored-again are replaced by `NamesakesTest`, whose copies claim their names under real rules, and by a test that wants the exact answers for a dropped name. `quick-restore-stops-a-replay` also fails if a handled row is stored again, and tries one failing order too | Stricter, for what they cover. They do not cover [renamed-replay-stored-again](bugs/renamed-replay-stored-again.md) or [expired-replay-stored-again](bugs/expired-replay-stored-again.md), which have their own scripts |
+| Namesakes | `NamesakesTest.aNamesakeThatWasBehindStopsNobodyByGettingAhead` had both principals send equal rows, and wanted both stored, which is renamed-replay-stored-again. Its namesake now sends other rows, and `copiesUnderBothPrincipalsStoreNothingTwiceWhicheverIsAhead` has the equal ones. `ArchiveModelTest.aRestoreTellsOfAllThatItLeavesOut` now wants every message that was sent, in every scope, and not only the retained ones in one | Not yet checked |
 | `starved-handler-has-no-standby` | It wanted exactly one standby, and could not set up without it. It now restarts, in turn, every other node to which the worker or its child has a stream. That is two restarts, so its call takes 60 s, not 40. With fb4bf858's client it still restarts the one standby, and ends with 1 | Stricter: one more restart, and the same verdict |
 | `clients/test`: standbys | It no longer wants a standby before the first call. In its place, in each language, a call that starves its client for good must be vouched for at one address, though the first seven vouchers are refused | Stricter: it starves a real worker, where the old one looked at a request |
 | `clients/test`: other vouchers | Its tests of a seek, of `unleased` and of a slow event loop stay, without `standby`. The second no longer wants a call under 100 ms vouched for, which only a standby needed. `late-starved-call-is-vouched-too-late` shows that case on real nodes | The seek's is as strict. The other two are weaker. The second passes for any slow call, and the third for a voucher that pauses for up to 1.5 s. Their scripts on real nodes held, once each: none of 28 late calls overlapped, nor any of 12 in `half-second-blocks-vouch-too-late` |

@@ -1,6 +1,6 @@
 # departed-namesake-stops-a-producer
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester (a model)
 
@@ -17,12 +17,16 @@ So a principal can take names in advance, and they stop their owners once it is 
 
 ## Cause
 
-`Namesakes` refuses a name that is new to a log if a namesake that may no longer produce has got as far. It compares no message there, since the namesake's copy may have expired. A log cannot ask whether another has had the name.
+`Namesakes` refused a name that was new to a log if a namesake that could no longer produce had got as far. It compared no message there, since the namesake's copy may have expired.
 
-## A fix
+## Fix
 
-None was built. A log could let the name go on once it finds that the namesake stored another message under that number. That would leave the rows that have expired.
+That rule is deleted. Only an equal row refuses a name, whatever the rules say of its namesake.
+
+## Cost
+
+The rule also refused a renamed producer's replay of expired rows. That is now refused only if it reaches a row that can be compared within 3 s. Otherwise it is [stored, and reported](unprovable-replay-stored-again.md).
 
 ## Test
 
-[Its script](../../testing/repro/copies/departed-namesake-stops-a-producer).
+`NamesakesTest.aNamesakeThatHasLeftStopsNobody`, `aRowThatCannotBeComparedIsStoredAndReportedUntilThereIsAnAlias`, and [its script](../../testing/repro/copies/departed-namesake-stops-a-producer).

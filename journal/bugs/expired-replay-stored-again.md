@@ -1,6 +1,6 @@
 # expired-replay-stored-again
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -17,12 +17,19 @@ By reading, the same follows a forced promotion of a standby that began after th
 
 ## Cause
 
-A restore and a mirror infer names' numbers from the messages that they copy, and an archive holds no watermarks. A dropped name is recovered from the messages that are retained.
+A restore and a mirror inferred names' numbers from the messages that they copied, and an archive held no watermarks. A dropped name is recovered from the messages that are retained.
 
-## A fix
+## Fix
 
-None was built. A restore could read all of the archive for its numbers, at the cost of a full read, or manifests could carry the watermarks.
+Copiers read the source's watermarks, and give them to the standby or save them in the archive (`NameCarrier`). A restore takes the latest, and reads the messages that came after them. `archive expire` saves the numbers of what it deletes. [The options](../second-copies.md) are on their page.
+
+A dropped name's expired rows are [still stored, and are reported](unprovable-replay-stored-again.md).
+
+## Cost
+
+Not timed. Each copier asks the topic's logs for its principals every 2 s, and an archive's asks for all its names every 10 minutes. A restore of an archive with no saved names reads all of it.
+If a copy begins after rows have expired, and is promoted or restored before it has caught up, the rows that it had yet to reach are unproved. A replay used to fill those in.
 
 ## Test
 
-[Its script](../../testing/repro/copies/expired-replay-stored-again).
+`ExpiredRowsIT`, `ArchiveModelTest`, `NamesakesTest.aRestoreIsToldOfPrincipalsAndOfExpiredRows`, and [its script](../../testing/repro/copies/expired-replay-stored-again), which now stores none of the ten.

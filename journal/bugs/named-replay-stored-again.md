@@ -20,7 +20,7 @@ A name's ID comes from its principal, so another principal's name is a new one. 
 
 A log refuses a new name that replays another principal's rows, and an `alias` in the rules lets a producer keep its name. A log keeps a filter of the names that it has dropped, and reads its lanes for one that comes back. [Their page](../second-copies.md) has the options.
 
-What neither catches is still open, as [renamed-replay-stored-again](renamed-replay-stored-again.md) and [expired-replay-stored-again](expired-replay-stored-again.md). The check brought [departed-namesake-stops-a-producer](departed-namesake-stops-a-producer.md).
+What neither caught became [renamed-replay-stored-again](renamed-replay-stored-again.md) and [expired-replay-stored-again](expired-replay-stored-again.md). The check brought [departed-namesake-stops-a-producer](departed-namesake-stops-a-producer.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # renamed-replay-stored-again
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: a tester (a model)
 
@@ -13,16 +13,22 @@ A service's principal changes, and the operator adds no `alias`. Its outbox's ro
 - **Effect:** both stored each of the next 20 rows. The topic had 50 messages and 50 IDs, of 30 rows.
 - **Control:** with an alias it had 30.
 
-[The guide](../../docs/named-producers.md#a-change-of-principal) lists the other cases, which are known by reading.
+By reading, so did copies that sent a row at the same moment, and a replay at a site whose rules did not name the old principal.
 
 ## Cause
 
-`Namesakes` checks a name only while it is new to a log, and only against the principals that the log can guess. It lets go of one that is behind, or whose copy it does not find in 3 s.
+`Namesakes` checked a name only while it was new to a log, and let go of a namesake that was behind. Neither a mirror nor an archive carried the principals, without which a log cannot find a namesake.
 
-## A fix
+## Fix
 
-None was built. Checking every row would stop two services that share a name at their first equal rows. [The options](../second-copies.md) are on their page.
+Once two principals have had a name in common, the log commits that. From then on each row that the other has passed, or has queued, is compared, until the two differ in one. Copiers and a switch carry the principals. [The options](../second-copies.md) are on their page.
+
+A row that cannot be compared is [still stored, and is reported](unprovable-replay-stored-again.md).
+
+## Cost
+
+Not timed. A name tries the topic's other principals each time it widens the span of positions that it has used in a log, and not only at its first row. Principals that share a name take an ID to compute for each of their names at each election, and a look-up for each row.
 
 ## Test
 
-[Its script](../../testing/repro/copies/renamed-replay-stored-again).
+`NamesakesTest`, and [its script](../../testing/repro/copies/renamed-replay-stored-again), which now finds 30 messages of 30 rows.

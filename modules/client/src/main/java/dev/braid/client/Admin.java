@@ -11,7 +11,7 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Partitioner;
-import dev.braid.protocol.model.PassedNumber;
+import dev.braid.protocol.model.PassedNames;
 import dev.braid.protocol.model.PoisonMessageException;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.StandbyWrite;
@@ -192,8 +192,8 @@ public interface Admin extends AutoCloseable {
    */
   long importRecords(long lane, long offset, List<byte[]> records);
 
-  /** For restores: tells such a lane of named producers' records that are left out. */
-  void importNumbers(long lane, List<PassedNumber> passed);
+  /** For restores and mirrors: tells a lane's log of named producers' records that it may lack. */
+  void importNumbers(long lane, PassedNames names);
 
   /** Gives such a topic, which must have this ID, the name without that ending. */
   void finishRestore(String topic, int id);
@@ -218,6 +218,12 @@ public interface Admin extends AutoCloseable {
 
   /** What a log knows of a topic's named producers, for {@link StandbyWrite.Numbers}; likewise. */
   List<byte[]> exportNumbers(ClusterView view, int log, int topic);
+
+  /**
+   * The same, for {@link #importNumbers}: see {@link
+   * dev.braid.protocol.wire.Operation.ExportNames}.
+   */
+  List<PassedNames> exportNames(ClusterView view, int log, int topic, long from);
 
   /** Starts, or calls off, the moving of every replica off a node. */
   void drainNode(int node, boolean draining);

@@ -16,7 +16,7 @@ import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Partitioner;
-import dev.braid.protocol.model.PassedNumber;
+import dev.braid.protocol.model.PassedNames;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.RetentionHold;
 import dev.braid.protocol.model.StandbyWrite;
@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -41,6 +42,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Makes each operation a {@link Call}, and waits for it. */
 final class BlockingAdmin implements Admin {
@@ -297,8 +300,8 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
-  public void importNumbers(long lane, List<PassedNumber> passed) {
-    call(new Operation.ImportNumbers(lane, passed), Result.Written.class);
+  public void importNumbers(long lane, PassedNames names) {
+    call(new Operation.ImportNumbers(lane, names), Result.Written.class);
   }
 
   @Override
@@ -346,6 +349,20 @@ final class BlockingAdmin implements Admin {
       from = page.next();
     } while (from != 0);
     return pages;
+  }
+
+  @Override
+  public List<PassedNames> exportNames(ClusterView view, int log, int topic, long from) {
+    LongFunction<Result.Names> pageAt =
+        it ->
+            callLeader(
+                view, new Operation.ExportNames(Ids.of(0, log), topic, it), Result.Names.class);
+    return Stream.iterate(
+            pageAt.apply(from),
+            Objects::nonNull,
+            it -> it.next() == 0 ? null : pageAt.apply(it.next()))
+        .map(Result.Names::names)
+        .toList();
   }
 
   private <T extends Result> T callLeader(

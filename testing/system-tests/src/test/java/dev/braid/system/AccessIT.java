@@ -26,6 +26,7 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeInfo;
+import dev.braid.protocol.model.PassedNames;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicInfo;
@@ -193,7 +194,8 @@ class AccessIT {
             new Operation.LocateTimes(vault, 0, 1),
             new Operation.DateCopies(vault),
             new Operation.ImportRecords(vault, 0, List.of()),
-            new Operation.ImportNumbers(vault, List.of()),
+            new Operation.ImportNumbers(vault, PassedNames.NONE),
+            new Operation.ExportNames(vault, lane("vault").topic(), 0),
             new Operation.FinishRestore("pay", 1),
             new Operation.SetRole("pay", 1, TopicRole.FENCED, 1),
             new Operation.CreateTopic("mine.fenced-00000001", 1, TopicSettings.DEFAULT),

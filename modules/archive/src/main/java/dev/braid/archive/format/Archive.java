@@ -1,6 +1,7 @@
 package dev.braid.archive.format;
 
 import dev.braid.archive.store.Store;
+import dev.braid.protocol.model.PassedNames;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
  * TOPIC/data/HOUR/RANDOM.MANIFEST
  * TOPIC/manifests/THOUSANDS/NUMBER
  * TOPIC/indexes/FIRST-LAST-OLDEST-NEWEST
+ * TOPIC/names/THROUGH-FROM
  * TOPIC/expired/MANIFESTS-NEWEST
  * TOPIC/expired/MANIFESTS-NEWEST-SPARED
  * </pre>
@@ -33,10 +35,18 @@ public final class Archive {
   private static final String COPIED = "copied";
   private static final String UNDATED = "undated";
   private static final String EXPIRED = "expired";
+  private static final String NAMES = "names";
+  private static final Packed<PassedNames> PACKED_NAMES = new Packed<>(PassedNames.class);
   private static final int MANIFESTS_PER_FOLDER = 1_000;
 
   /** The first so many manifests have expired, and none had a message later than this. */
   public record Expired(long manifests, long newestMillis) {}
+
+  /**
+   * An object that tells of named producers' rows up to one manifest, and perhaps of later rows. A
+   * restore may use it from the second manifest on, which has all of those.
+   */
+  public record Names(long throughManifest, long fromManifest) {}
 
   private final Store store;
   private final String topic;
@@ -173,6 +183,32 @@ public final class Archive {
 
   public void addUndated(long millis) {
     create(UNDATED + "/" + name(millis), new byte[0]);
+  }
+
+  /** The oldest first. */
+  public List<Names> names() {
+    return numbersIn(NAMES, 2).stream().map(it -> new Names(it[0], it[1])).toList();
+  }
+
+  /** The latest that a restore of this manifest may use. */
+  public Optional<Names> namesFor(long manifest) {
+    return names().reversed().stream().filter(it -> it.fromManifest <= manifest).findFirst();
+  }
+
+  public PassedNames read(Names names) {
+    return PACKED_NAMES.unpack(read(nameOf(names), 0, Integer.MAX_VALUE), describe(nameOf(names)));
+  }
+
+  public void add(Names names, PassedNames passed) {
+    create(nameOf(names), PACKED_NAMES.pack(passed));
+  }
+
+  public void delete(Names names) {
+    delete(nameOf(names));
+  }
+
+  private static String nameOf(Names names) {
+    return NAMES + "/" + name(names.throughManifest, names.fromManifest);
   }
 
   public Expired expired() {

@@ -99,7 +99,7 @@ final class Expired {
         .filter(it -> it.from() < it.to());
   }
 
-  private static long droppedMillis(SiteTopic site) {
+  static long droppedMillis(SiteTopic site) {
     return new LiveLanes(site.admin(), site.name(), Query.ALL).droppedMillis();
   }
 }

@@ -1,17 +1,20 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.archive.names.NameCarrier;
 import dev.braid.archive.write.Retries;
 import dev.braid.client.Braid;
 import dev.braid.client.BraidException;
 import dev.braid.client.Copier;
 import dev.braid.client.PageSink;
 import dev.braid.history.CopyKind;
+import dev.braid.protocol.model.PassedNames;
 import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +28,9 @@ public final class Mirror {
       new Copier.Options(
           CopyKind.MIRRORS_COPIER + ProcessHandle.current().pid(), Duration.ofMillis(100), 1);
   private static final long ROUND_MILLIS = 500;
+
+  /** Once is enough, since the standby sees all later rows for itself. */
+  private static final Duration NAMES_PERIOD = Duration.ofSeconds(Long.MAX_VALUE);
 
   private Mirror() {}
 
@@ -55,13 +61,27 @@ public final class Mirror {
     Tracker tracker = new Tracker(pairing);
     Copier copier =
         from.copier(pairing.source().name(), pairing.copiers().name(), COPIER, sinkOf(pairing));
-    runUntil(
-        stop,
-        copier,
-        ROUND_MILLIS,
-        () ->
-            copier.rename(
-                COPIER.name() + track(tracker).map(it -> CopyKind.GROUPS_STUCK + it).orElse("")));
+    try (var _ = carrierOf(pairing)) {
+      runUntil(
+          stop,
+          copier,
+          ROUND_MILLIS,
+          () ->
+              copier.rename(
+                  COPIER.name() + track(tracker).map(it -> CopyKind.GROUPS_STUCK + it).orElse("")));
+    }
+  }
+
+  private static NameCarrier carrierOf(Pairing pairing) {
+    Consumer<PassedNames> sink =
+        names -> {
+          if (!pairing.standby().tell(names)) {
+            throw new IllegalStateException("the standby's cluster needs 'braid cluster upgrade'");
+          }
+        };
+    SiteTopic source = pairing.source();
+    return new NameCarrier(
+        source.admin(), source.topic().id(), pairing.copiers().id(), NAMES_PERIOD, () -> sink);
   }
 
   /** Makes rounds beside a copier, which ends with them. */

@@ -1,5 +1,6 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.archive.names.NameCarrier;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.CopyKind;
@@ -71,6 +72,9 @@ record Pairing(SiteTopic source, SiteTopic standby, GroupInfo copiers) {
     Expired.requireNoneOwed(source);
     GroupInfo group = source.group(groupOf(standby)).orElseThrow();
     new StandbyWriter(standby).passExpired(from, name);
+    if (Expired.droppedMillis(source) > 0) { // No promotion may go without the rows before it.
+      NameCarrier.read(from, source.topic().id(), 0).ifPresent(standby::tell);
+    }
     standby.admin().setRole(standby.topic(), TopicRole.STANDBY, hash(view, group.id()));
   }
 

@@ -1,12 +1,15 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.archive.names.NameTally;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.CopyKind;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
+import dev.braid.protocol.model.PassedNames;
 import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Problem;
@@ -93,6 +96,23 @@ record SiteTopic(Admin admin, ClusterView view, TopicInfo topic, Set<Integer> lo
                       return some;
                     }))
             .toList();
+  }
+
+  /** To a standby, unless its cluster is before format 6. Returns whether it could. */
+  boolean tell(PassedNames names) {
+    try {
+      List<LaneInfo> told;
+      do { // A child in another log may have fetched its parent's names too soon.
+        told = admin.cluster().openLanes(topic.id());
+        NameTally.tell(admin, told, names);
+      } while (!admin.cluster().openLanes(topic.id()).equals(told));
+      return true;
+    } catch (BraidException e) {
+      if (e.code() != Problem.Code.UNSUPPORTED_VERSION) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   String name() {

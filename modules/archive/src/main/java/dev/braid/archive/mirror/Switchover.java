@@ -1,5 +1,6 @@
 package dev.braid.archive.mirror;
 
+import dev.braid.archive.names.NameCarrier;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
 import dev.braid.history.CopyKind;
@@ -9,6 +10,7 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.StandbyWrite;
 import dev.braid.protocol.model.TopicRole;
+import dev.braid.protocol.wire.Operation.ExportNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -195,6 +197,7 @@ public final class Switchover {
   private Optional<String> copyNumbers() {
     source = source.refreshed();
     standby = standby.unchanged();
+    NameCarrier.read(source.admin(), source.topic().id(), ExportNames.END).ifPresent(standby::tell);
     int first = standby.inEachLog(log -> log).getFirst();
     List<byte[]> pages =
         source.inEachLog(log -> numbersIn(source, log)).stream().flatMap(List::stream).toList();

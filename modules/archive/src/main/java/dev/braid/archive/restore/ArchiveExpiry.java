@@ -22,7 +22,8 @@ public final class ArchiveExpiry {
   public static long run(Archive archive, long beforeMillis) {
     Manifest newest = archive.newest();
     // The manifest before the first that is needed shows a restore that it needs no others.
-    long kept = new RestorePlan(archive, newest, Scope.RETAINED).firstManifest() - 1;
+    RestorePlan plan = new RestorePlan(archive, newest, Scope.RETAINED);
+    long kept = plan.firstManifest() - 1;
     Archive.Expired expired = archive.expired();
     List<Index> doomed = new ArrayList<>();
     for (Index index : archive.indexes()) {
@@ -38,7 +39,15 @@ public final class ArchiveExpiry {
       }
     }
     if (!doomed.isEmpty()) {
+      plan.keepNamesOf(expired.manifests() - 1);
       archive.add(expired, newest.number());
+      archive
+          .namesFor(expired.manifests())
+          .ifPresent(
+              oldest ->
+                  archive.names().stream()
+                      .filter(it -> it.throughManifest() < oldest.throughManifest())
+                      .forEach(archive::delete));
     }
     return doomed.stream().mapToLong(index -> delete(archive, index)).sum();
   }

@@ -1,19 +1,17 @@
 package dev.braid.archive.restore;
 
+import dev.braid.archive.names.NameTally;
 import dev.braid.client.Admin;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.model.PassedNumber;
-import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.PassedNames;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -24,8 +22,6 @@ final class Importer {
   private static final int BUFFER_BYTES = 32 << 20;
   private static final int CONCURRENT_LOGS = 32;
   private static final int BUFFER_NUMBERS = 100_000;
-
-  private record Name(long producer, Range range) {}
 
   private final Admin admin;
   private final TopicInfo topic;
@@ -39,7 +35,7 @@ final class Importer {
   /** The open lanes, by their first positions. */
   private final NavigableMap<Long, Long> lanes = new TreeMap<>();
 
-  private final Map<Name, PassedNumber> leftOut = new HashMap<>();
+  private NameTally leftOut = new NameTally();
   private List<byte[]> buffer = new ArrayList<>();
   private long bufferBytes;
 
@@ -66,35 +62,21 @@ final class Importer {
     }
   }
 
+  void leaveOut(PassedNames names) {
+    leftOut.add(names);
+  }
+
   /** The logs must know of a named producer's record even so, or its replay would be stored. */
   void leaveOut(byte[] record) {
-    if (Records.producer(record, 0) > 0 && Records.isNumbered(record, 0, record.length)) {
-      long position = Records.position(record, 0, record.length);
-      Range range = around(position, cuts).intersect(around(position, lanes.navigableKeySet()));
-      PassedNumber passed = PassedNumber.of(record, range);
-      leftOut.merge(
-          new Name(passed.producer(), range), passed, (a, b) -> a.number() > b.number() ? a : b);
-      if (leftOut.size() >= BUFFER_NUMBERS) {
-        flushLeftOut();
-      }
+    leftOut.add(record, cuts);
+    if (leftOut.size() >= BUFFER_NUMBERS) {
+      flushLeftOut();
     }
   }
 
-  private static Range around(long position, NavigableSet<Long> starts) {
-    return new Range(
-        starts.floor(position),
-        Objects.requireNonNullElse(starts.higher(position), Range.ALL.end()));
-  }
-
   void flushLeftOut() {
-    leftOut.values().stream()
-        .collect(Collectors.groupingBy(it -> lanes.floorEntry(it.range().start()).getValue()))
-        .forEach(
-            (lane, passed) ->
-                passed.stream()
-                    .gather(Gatherers.windowFixed(Limits.LIST_ITEMS))
-                    .forEach(it -> admin.importNumbers(lane, it)));
-    leftOut.clear();
+    NameTally.tell(admin, admin.cluster().openLanes(topic.id()), leftOut.names());
+    leftOut = new NameTally();
   }
 
   /** Returns once all that has been added is saved. */

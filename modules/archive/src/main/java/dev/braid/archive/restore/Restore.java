@@ -68,6 +68,7 @@ public final class Restore {
   }
 
   private void fill(Importer importer, LongConsumer progress) {
+    importer.leaveOut(plan.names());
     plan.leftOut().forEachOrdered(items -> items.forEach(it -> importer.leaveOut(it.record())));
     importer.flushLeftOut();
     for (int pass = 0; pass <= plan.groups().size(); pass++) {

@@ -4,11 +4,13 @@ import dev.braid.archive.format.Archive;
 import dev.braid.archive.format.ArchiveException;
 import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.TopicState;
+import dev.braid.archive.names.NameTally;
 import dev.braid.archive.read.ObjectSearch;
 import dev.braid.history.Offsets;
 import dev.braid.history.Query;
 import dev.braid.history.Span;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.PassedNames;
 import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,11 +37,15 @@ import java.util.stream.Stream;
 public final class RestorePlan {
   private static final int CONCURRENT_READS = 4;
 
+  /** As a pass: what retention had dropped. */
+  private static final int EXPIRED = -1;
+
   private final Archive archive;
   private final Manifest manifest;
   private final Scope scope;
   private final List<TopicState.Group> groups;
   private final long first;
+  private final Optional<Archive.Names> names;
 
   /** The parked sub-keys' messages from before the first manifest. */
   private final List<ObjectSearch.Found> parked;
@@ -48,6 +54,7 @@ public final class RestorePlan {
     this.archive = archive;
     this.manifest = manifest;
     this.scope = scope;
+    this.names = archive.namesFor(manifest.number());
     this.groups =
         manifest.topic().groups().stream()
             .filter(it -> !it.hold().overtaken())
@@ -143,6 +150,10 @@ public final class RestorePlan {
 
   /** From each of these positions to the next, every lane is archived equally far. */
   NavigableSet<Long> cuts() {
+    return cutsOf(manifest);
+  }
+
+  private static NavigableSet<Long> cutsOf(Manifest manifest) {
     NavigableSet<Long> cuts = new TreeSet<>(List.of(Range.ALL.start()));
     manifest.archived().forEach(it -> cuts.addAll(List.of(it.range().start(), it.range().end())));
     return cuts;
@@ -155,32 +166,65 @@ public final class RestorePlan {
 
   /** The messages of a pass, in the order in which to write them. */
   public Stream<List<Page.Item>> pass(int pass) {
-    return pass == 0 && scope == Scope.UNHANDLED ? Stream.empty() : read(pass, first);
+    return pass == 0 && scope == Scope.UNHANDLED ? Stream.empty() : read(pass, first, false);
   }
 
-  /** The messages that the cluster still had, and that no pass brings back. */
+  /** What was known of the named producers at an earlier manifest. */
+  PassedNames names() {
+    return names.map(archive::read).orElse(PassedNames.NONE);
+  }
+
+  /** The messages that those do not tell of, and that no pass brings back. */
   public Stream<List<Page.Item>> leftOut() {
-    return scope == Scope.UNHANDLED
-        ? read(0, Math.max(archive.expired().manifests(), firstNeeded(Scope.RETAINED)))
-        : Stream.empty();
+    return scope == Scope.ALL
+        ? Stream.empty()
+        : read(scope == Scope.UNHANDLED ? 0 : EXPIRED, firstUnnamed(), true);
   }
 
-  private Stream<List<Page.Item>> read(int pass, long from) {
+  private long firstUnnamed() {
+    return Math.max(
+        archive.expired().manifests(), names.map(it -> it.throughManifest() + 1).orElse(0L));
+  }
+
+  /** Saves what a restore of this manifest needs to know of those up to an earlier one. */
+  void keepNamesOf(long last) {
+    if (firstUnnamed() <= last) {
+      NavigableSet<Long> cuts = cutsOf(archive.manifest(last, manifest));
+      NameTally tally = new NameTally();
+      tally.add(names());
+      search(Range.ALL)
+          .in(firstUnnamed(), last)
+          .flatMap(it -> it.object().stream())
+          .gather(Gatherers.mapConcurrent(CONCURRENT_READS, it -> it.read(archive)))
+          .forEach(items -> items.forEach(it -> tally.add(it.record(), cuts)));
+      long from = Math.max(last, names.map(Archive.Names::fromManifest).orElse(0L));
+      archive.add(new Archive.Names(last, from), tally.names());
+    }
+  }
+
+  /**
+   * @param orEarlier whether to read all that the pass's own boundary has passed too
+   */
+  private Stream<List<Page.Item>> read(int pass, long from, boolean orEarlier) {
     List<Boundary> boundaries = new ArrayList<>(ofGroups());
     boundaries.addFirst(Boundary.ofRetention(manifest));
     return Stream.<Supplier<Stream<ObjectSearch.Found>>>of(
             parked::stream, () -> search(Range.ALL).in(from, manifest.number()))
         .flatMap(Supplier::get)
         .flatMap(it -> it.object().stream())
-        .map(it -> it.withSpans(spansOf(pass, boundaries, it.spans())))
+        .map(it -> it.withSpans(spansOf(pass, boundaries, it.spans(), orEarlier)))
         .filter(it -> !it.spans().isEmpty())
         .gather(Gatherers.mapConcurrent(CONCURRENT_READS, it -> it.read(archive)));
   }
 
   /** Those that are beyond the pass's own boundary, and no later one. */
-  private List<Span> spansOf(int pass, List<Boundary> boundaries, List<Span> spans) {
+  private List<Span> spansOf(
+      int pass, List<Boundary> boundaries, List<Span> spans, boolean orEarlier) {
     List<Span> rest = spans;
     for (int level = boundaries.size() - 1; level > 0 || scope != Scope.ALL; level--) {
+      if (orEarlier && level == pass) {
+        break;
+      }
       List<Span> passed = new ArrayList<>();
       List<Span> beyond = new ArrayList<>();
       for (Span span : rest) {

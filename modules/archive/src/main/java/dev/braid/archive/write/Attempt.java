@@ -5,6 +5,7 @@ import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.Index;
 import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.Receipt;
+import dev.braid.archive.names.NameCarrier;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
 import dev.braid.client.Copier;
@@ -12,6 +13,7 @@ import dev.braid.client.PageSink;
 import dev.braid.client.Producer;
 import dev.braid.history.ArchiveNames;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.PassedNames;
 import dev.braid.protocol.model.SlicePages;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +47,11 @@ final class Attempt implements AutoCloseable {
 
   private static final Duration INDEXER_PAUSE = Duration.ofMinutes(1);
 
+  /** A restore reads the messages since the last, and each asks every log for all its names. */
+  private static final Duration NAMES_PERIOD = Duration.ofMinutes(10);
+
   private final Archive archive;
+  private final NameCarrier carrier;
   private final Admin admin;
   private final Producer receipts;
   private final Indexer indexer;
@@ -75,6 +82,13 @@ final class Attempt implements AutoCloseable {
                 names.group(),
                 KEEPER,
                 spaced(new Keeper(archive, () -> Optional.of(observer.recent()), this::index))));
+    int group = opened.newest().start().copiersGroup();
+    this.carrier = new NameCarrier(admin, identity.topic(), group, NAMES_PERIOD, this::namesSink);
+  }
+
+  private Consumer<PassedNames> namesSink() {
+    long through = archive.lastManifest();
+    return names -> archive.add(new Archive.Names(through, archive.lastManifest()), names);
   }
 
   /** Returns once it has been told to stop, and throws whatever fails first. */
@@ -183,6 +197,7 @@ final class Attempt implements AutoCloseable {
   @Override
   public void close() {
     copiers.forEach(Copier::abort);
+    carrier.close();
     receipts.abort();
     background.shutdownNow();
   }

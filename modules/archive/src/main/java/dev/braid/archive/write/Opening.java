@@ -5,6 +5,7 @@ import dev.braid.archive.format.ArchiveException;
 import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.TopicState;
+import dev.braid.archive.names.NameCarrier;
 import dev.braid.archive.store.StoreException;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
@@ -68,7 +69,12 @@ final class Opening {
       Copies copies = new LiveLanes(admin, names.topic(), Query.ALL).copies();
       archive.addCopied(copies.copiedMillis());
       archive.addUndated(copies.undatedMillis());
-      archive.add(firstManifest(admin, identity, names));
+      Manifest first = firstManifest(admin, identity, names);
+      if (first.start().droppedMillis() > 0) { // No restore may go without the rows before it.
+        NameCarrier.read(admin, topic.id(), 0)
+            .ifPresent(it -> archive.add(new Archive.Names(0, 0), it));
+      }
+      archive.add(first);
     }
     Manifest newest = archive.newest();
     if (newest.number() > archive.expired().manifests()) {

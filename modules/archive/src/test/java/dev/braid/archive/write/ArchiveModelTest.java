@@ -3,6 +3,7 @@ package dev.braid.archive.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.archive.format.Archive;
 import dev.braid.archive.format.ArchiveException;
 import dev.braid.archive.format.Manifest;
 import dev.braid.archive.read.ArchiveReader;
@@ -15,6 +16,8 @@ import dev.braid.history.Receiver;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.PassedNames;
+import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.SubKey;
 import java.util.ArrayList;
@@ -26,6 +29,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -104,21 +108,68 @@ class ArchiveModelTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aQuickRestoreTellsOfAllThatItLeavesOut(long seed) {
+  void aRestoreTellsOfAllThatItLeavesOut(long seed) {
     ModelTopic topic = new ModelTopic(seed);
     topic.run(200);
     topic.observe(30, 0);
-    var quick = new RestorePlan(topic.archive, topic.archive.newest(), Scope.UNHANDLED);
-    var whole = new RestorePlan(topic.archive, topic.archive.newest(), Scope.RETAINED);
-    List<MessageId> ids = new ArrayList<>(passesFrom(quick, 0).stream().map(Delivery::id).toList());
-    quick
-        .leftOut()
-        .flatMap(List::stream)
-        .forEach(it -> ids.add(Records.id(it.record(), 0, it.record().length)));
+    for (Scope scope : Scope.values()) {
+      var plan = new RestorePlan(topic.archive, topic.archive.newest(), scope);
+      var ids = Stream.concat(passesFrom(plan, 0).stream().map(Delivery::id), leftOutBy(plan));
 
-    assertThat(ids)
+      assertThat(ids)
+          .containsExactlyInAnyOrderElementsOf(topic.sent.stream().map(Delivery::id).toList());
+    }
+  }
+
+  @Test
+  void aRestoreReadsNothingThatItsNamesTellOf() {
+    ModelTopic topic = new ModelTopic(4);
+    topic.run(200);
+    topic.observe(0, 0);
+    long through = topic.archive.lastManifest();
+    topic.run(200);
+    topic.observe(300, 0);
+    Manifest newest = topic.archive.newest();
+    topic.archive.add(new Archive.Names(through, through + 1), PassedNames.NONE);
+    topic.archive.add(new Archive.Names(newest.number(), newest.number() + 1), PassedNames.NONE);
+
+    assertThat(leftOutBy(new RestorePlan(topic.archive, newest, Scope.RETAINED)))
         .containsExactlyInAnyOrderElementsOf(
-            passesFrom(whole, 0).stream().map(Delivery::id).toList());
+            topic.sent.subList(200, 300).stream().map(Delivery::id).toList());
+  }
+
+  @Test
+  void expiryKeepsTheNumbersOfWhatItDeletes() {
+    ModelTopic topic = new ModelTopic(4);
+    topic.isNamed = true;
+    topic.run(600);
+    topic.observe(400, 0);
+    for (int before : List.of(100, 300)) {
+      assertThat(ArchiveExpiry.run(topic.archive, 1_000L + before)).isPositive();
+    }
+    var kept = topic.archive.read(topic.archive.names().getFirst()).passed();
+    var left =
+        leftOutBy(new RestorePlan(topic.archive, topic.archive.newest(), Scope.RETAINED)).toList();
+
+    assertThat(topic.archive.names()).hasSize(1);
+    assertThat(topic.sent.subList(0, 400))
+        .filteredOn(it -> !left.contains(it.id()))
+        .hasSizeGreaterThan(100)
+        .allSatisfy(
+            row ->
+                assertThat(kept)
+                    .anyMatch(
+                        it ->
+                            it.number() >= row.id().counter()
+                                && it.range()
+                                    .contains(
+                                        Position.of(row.message().key(), row.message().subKey()))));
+  }
+
+  private static Stream<MessageId> leftOutBy(RestorePlan plan) {
+    return plan.leftOut()
+        .flatMap(List::stream)
+        .map(it -> Records.id(it.record(), 0, it.record().length));
   }
 
   @Test

@@ -52,6 +52,7 @@ final class ModelTopic implements Store {
   final AtomicInteger reads = new AtomicInteger();
   final Archive archive = new Archive(this, "pay");
   final List<Delivery> sent = new ArrayList<>();
+  boolean isNamed;
 
   /** By group, how many of each key's messages it has handled. Retention is group 0. */
   final List<Map<String, Integer>> progress =
@@ -117,7 +118,11 @@ final class ModelTopic implements Store {
             .orElseThrow();
     byte[] value = new byte[random.nextInt(8) == 0 ? 40_000 : 10];
     random.nextBytes(value);
-    byte[] record = Records.encode(new MessageId(1, sent.size()), Message.of(key, subKey, value));
+    Message message = Message.of(key, subKey, value);
+    byte[] record =
+        isNamed
+            ? Records.encodeNumbered(1, sent.size(), message)
+            : Records.encode(new MessageId(1, sent.size()), message);
     lane.items.add(new Page.Item(lane.info.id(), lane.items.size(), 1_000L + sent.size(), record));
     sent.add(lane.items.getLast().decode(1));
   }

@@ -16,10 +16,6 @@ public interface NameRules {
     return Optional.empty();
   }
 
-  default boolean mayProduce(String principal, String topic) {
-    return true;
-  }
-
   /** The principals that a rule lets produce to it. */
   default Stream<String> producersOf(String topic) {
     return Stream.empty();

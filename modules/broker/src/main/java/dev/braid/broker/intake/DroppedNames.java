@@ -1,8 +1,8 @@
 package dev.braid.broker.intake;
 
-import dev.braid.broker.lane.Append;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.NameNotes;
 import dev.braid.broker.lane.NamedProducers;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.PassedNumber;
@@ -16,7 +16,8 @@ import java.util.Set;
 
 /**
  * Gets back the watermarks of a name that the log may have dropped, from the records that its lanes
- * retain. The name's appends wait until then.
+ * retain. The name's appends wait until then. A lane that retains none may have had some, and that
+ * is reported.
  */
 final class DroppedNames {
   private static final int MOST_RETURNS = 1 << 12;
@@ -42,16 +43,18 @@ final class DroppedNames {
   private final LeaderContext context;
   private final NamedProducers producers;
   private final ReadBacks readBacks;
+  private final NameNoting notes;
   private final LinkedHashMap<Key, Return> returns = new LinkedHashMap<>();
 
-  DroppedNames(LeaderContext context, ReadBacks readBacks) {
+  DroppedNames(LeaderContext context, ReadBacks readBacks, NameNoting notes) {
+    this.notes = notes;
     this.context = context;
     this.producers = context.lanes().namedProducers();
     this.readBacks = readBacks;
   }
 
   /** Whether the watermarks cannot yet judge this append. */
-  boolean isAwaited(Append append) {
+  boolean isAwaited(Arrival append) {
     if (!producers.notes().mayHaveDropped(append.topic, append.producer)) {
       return false;
     }
@@ -81,7 +84,7 @@ final class DroppedNames {
    * Returns whether it is done. All the topic's lanes are read, since once the name has stored a
    * record in one, the next leader will take its watermarks for whole.
    */
-  private boolean read(Return name, Append append) {
+  private boolean read(Return name, Arrival append) {
     boolean hasAll = true;
     for (Lane lane : context.lanes().all()) {
       if (lane.info().topic() == append.topic
@@ -90,6 +93,9 @@ final class DroppedNames {
         Optional<List<PassedNumber>> passed = readBacks.survey(lane.info(), append);
         passed.ifPresent(name.found::addAll);
         passed.ifPresent(_ -> name.read.add(lane.id()));
+        if (passed.filter(List::isEmpty).isPresent()) {
+          notes.doubt(append, NameNotes.Cause.DROPPED_NAME);
+        }
         hasAll &= passed.isPresent();
       }
     }

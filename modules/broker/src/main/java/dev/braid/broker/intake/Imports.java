@@ -2,6 +2,7 @@ package dev.braid.broker.intake;
 
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.NameNotes;
 import dev.braid.broker.lane.WatermarkTable;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.codec.ByteSlice;
@@ -11,6 +12,7 @@ import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.TopicInfo;
+import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
@@ -57,13 +59,16 @@ public final class Imports {
     Lane lane = context.lanes().get(request.lane());
     if (lane == null || importing) {
       done.accept(unavailable("log " + context.log() + " cannot import into that lane yet"));
-    } else if (!isBeingRestored(lane)) {
-      done.accept(invalid("lane " + lane.id() + " is not of a topic that is being restored"));
-    } else if (!request.passed().stream().allMatch(it -> belongs(it, lane.info().range()))) {
-      done.accept(invalid("a number does not belong in lane " + lane.id()));
+    } else if (!isBeingRestored(lane) && lane.role() != TopicRole.STANDBY) {
+      done.accept(invalid("lane " + lane.id() + " is not of a standby or a restore"));
+    } else if (!request.names().passed().stream().allMatch(Imports::isSound)
+        || request.names().dropped().length > NameNotes.FILTER_BYTES) {
+      done.accept(invalid("the names are malformed"));
     } else {
       importing = true;
-      var learn = new Command.LearnNames(lane.info().topic(), Optional.empty(), request.passed());
+      int topic = lane.info().topic();
+      var notes = Optional.of(NameNotes.of(topic, request.names()));
+      var learn = new Command.LearnNames(topic, notes, request.names().passed());
       context
           .proposals()
           .hurry(
@@ -73,18 +78,18 @@ public final class Imports {
                 // Its children may have fetched its names already.
                 done.accept(
                     lane.isSealed()
-                        ? invalid("lane " + lane.id() + " was sealed during the restore")
+                        ? Result.Failed.of(Problem.Code.OVERTAKEN, "a lane has been sealed")
                         : new Result.Written());
               });
     }
   }
 
-  private static boolean belongs(PassedNumber passed, Range range) {
+  private static boolean isSound(PassedNumber passed) {
     return passed.producer() > 0
         && passed.producer() != WatermarkTable.LAPSE_KEY
         && passed.number() >= 0
-        && range.start() <= passed.range().start()
-        && passed.range().end() <= range.end();
+        && Range.ALL.start() <= passed.range().start()
+        && passed.range().end() <= Range.ALL.end();
   }
 
   private boolean isBeingRestored(Lane lane) {

@@ -38,8 +38,17 @@ final class QueuedNumbers {
 
   /** Whether they may pass this append's number without storing its record. */
   boolean mayConflictWith(Append append) {
-    return append.counter() <= Math.max(highest.get(append.producer), highest.get(laneKey(append)))
-        && !records.containsKey(recordKey(append));
+    return mayPass(append.producer, append) && !records.containsKey(recordKey(append));
+  }
+
+  /** Whether this producer's may pass that append's number, in its lane. */
+  boolean mayPass(long producer, Append append) {
+    long inLane = highest.get(laneKey(producer, append.lane));
+    return append.counter() <= Math.max(highest.get(producer), inLane);
+  }
+
+  boolean has(long producer) {
+    return counts.containsKey(producer);
   }
 
   private void raise(long key, long number) {
@@ -54,7 +63,11 @@ final class QueuedNumbers {
   }
 
   static long laneKey(Append append) {
-    return append.producer + SPREAD * append.lane;
+    return laneKey(append.producer, append.lane);
+  }
+
+  private static long laneKey(long producer, long lane) {
+    return producer + SPREAD * lane;
   }
 
   private static long recordKey(Append append) {

@@ -3,16 +3,20 @@ package dev.braid.broker.intake;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.NameNotes;
 import dev.braid.broker.lane.PartitionLanes;
 import dev.braid.broker.lane.StandbyLanes;
 import dev.braid.broker.lane.WatermarkTable;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.load.Meter;
 import dev.braid.broker.load.Meters;
+import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Partitioning;
+import dev.braid.protocol.model.PassedNames;
+import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
 import dev.braid.protocol.model.StandbyWrite;
@@ -22,6 +26,8 @@ import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Result;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -79,9 +85,19 @@ public final class StandbyIntake {
   public Result answerTo(Operation.OnLog question, ToLongBiFunction<Lane, Cursor> starts) {
     return switch (question) {
       case Operation.ExportNumbers export -> numbers(export, PRODUCERS_PER_PAGE);
+      case Operation.ExportNames export -> names(export);
       case Operation.InspectLanes _ ->
           new Result.LaneStates(StandbyLanes.stateOf(context.lanes(), question.topic(), starts));
     };
+  }
+
+  private Result names(Operation.ExportNames export) {
+    NameNotes notes = context.lanes().namedProducers().notes();
+    List<PassedNumber> passed = new ArrayList<>();
+    long next = table.addPassed(export.topic(), export.from(), Limits.LIST_ITEMS, passed);
+    byte[] dropped = export.from() == 0 ? notes.filterOf(export.topic()) : new byte[0];
+    List<String> principals = List.copyOf(notes.principalsOf(export.topic()));
+    return new Result.Names(new PassedNames(principals, passed, dropped), next);
   }
 
   private Result numbers(Operation.ExportNumbers export, int producers) {

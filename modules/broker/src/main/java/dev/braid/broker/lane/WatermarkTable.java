@@ -3,6 +3,7 @@ package dev.braid.broker.lane;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Since;
+import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.Range;
 import java.util.Collections;
 import java.util.List;
@@ -119,6 +120,29 @@ public final class WatermarkTable {
       }
     }
     return new Page(topic, out.finish(), 0);
+  }
+
+  /**
+   * Adds what lasting names have passed, from this producer on, until there are about so many.
+   * Returns the producer to go on from; or 0.
+   */
+  public long addPassed(int topic, long from, int most, List<PassedNumber> passed) {
+    for (Map.Entry<Long, Watermarks> each : of(topic).tailMap(from, true).entrySet()) {
+      long producer = each.getKey();
+      Watermarks row = each.getValue();
+      if (passed.size() >= most) {
+        return producer;
+      } else if (row.isLasting()) {
+        if (row.floor() > 0) {
+          passed.add(new PassedNumber(producer, Range.ALL, row.floor() - 1, 0));
+        }
+        for (Watermarks.Mark it : row.marks()) {
+          var range = new Range(it.start(), it.end());
+          passed.add(new PassedNumber(producer, range, it.last(), it.digest()));
+        }
+      }
+    }
+    return 0;
   }
 
   /** The rows of a page that would change this table, less those of owners that have no room. */

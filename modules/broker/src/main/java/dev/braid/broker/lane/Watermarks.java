@@ -59,7 +59,7 @@ record Watermarks(
   /**
    * Every record up to {@code last} is stored, of those from position {@code start} to {@code end}.
    *
-   * @param digest that of record {@code last}
+   * @param digest that of record {@code last}; or 0, if it is not known
    */
   record Mark(long start, long end, long last, int digest) {
     private static final Comparator<Mark> BY_END = Comparator.comparingLong(Mark::end);
@@ -211,7 +211,7 @@ record Watermarks(
   /** Of a record that they cover. Only the first record and each mark's last have digests here. */
   Comparison compare(long number, long position, int digest) {
     for (Mark mark : marks) {
-      if (mark.last == number) {
+      if (mark.last == number && mark.digest != 0) {
         return Comparison.of(mark.digest == digest);
       }
     }

@@ -321,6 +321,10 @@ final class Leader {
     return intake.report();
   }
 
+  Stream<NodeReport.Notice> notices() {
+    return Stream.concat(repeats.notices(), intake.notices());
+  }
+
   Stream<NodeReport.OfLane> report() {
     return context.lanes().all().stream().map(planner::report);
   }

@@ -137,7 +137,7 @@ final class LoopReports {
         node.marks().counts(),
         Stream.concat(
                 logs.laneLogs().flatMap(it -> it.digests.notices()),
-                logs.leaders().flatMap(it -> it.repeats.notices()))
+                logs.leaders().flatMap(Leader::notices))
             .toList());
   }
 }

@@ -45,6 +45,7 @@ final class Counters {
         "named.conflict",
         "conflicting.appends",
         "Named producers' numbers that were reused or skipped.");
+    name("named.doubtful", "doubtful.appends", "Named producers' rows that may be second copies.");
     name("intake.bad_stamp", "expired.appends", "Appends stamped too far from their log's clock.");
 
     name("group.skipped", "skipped.messages", "Stuck messages that an operator skipped.");

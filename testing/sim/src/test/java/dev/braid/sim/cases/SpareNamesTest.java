@@ -13,6 +13,7 @@ import dev.braid.client.SendException;
 import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.PassedNames;
 import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
@@ -206,11 +207,38 @@ class SpareNamesTest {
     assertThat(cluster.marks()).containsKey("named.returned");
   }
 
+  /**
+   * The topic has none of the name's rows, and its log has had to drop what it was told of them.
+   */
+  @Test
+  void aDroppedNameWhoseRowsHaveExpiredIsReported() {
+    cluster.nodes().forEach(it -> it.setHeap(new HeapBudget(9_000_000)));
+    restart();
+    cluster.world().runFor(20 * SECOND);
+    LaneInfo lane = create(TOPIC + TopicInfo.RESTORING, BY_HAND);
+    for (List<byte[]> rows : List.of(List.of(row(9)), crowd(TOPIC, 0, 2_000))) {
+      var passed = rows.stream().map(it -> PassedNumber.of(it, Range.ALL)).toList();
+      var names = new PassedNames(List.of(), passed, new byte[0]);
+      admin.call(new Operation.ImportNumbers(lane.id(), names), Result.Written.class);
+      cluster.world().runFor(2 * SECOND);
+    }
+    admin.call(new Operation.FinishRestore(TOPIC, lane.topic()));
+    cluster.world().runFor(2 * SECOND);
+    copy("new").sendRows(0, 1);
+    assertThat(cluster.leaderOf(lane.log()).broker().report().notices()).isEmpty();
+
+    assertThat(copy("outbox").sendRows(5, 6)).containsExactly(STORED);
+    restart();
+    assertThat(cluster.leaderOf(lane.log()).broker().report().notices())
+        .anyMatch(it -> it.isProblem() && it.text().contains("second copies"));
+  }
+
   /** A restore brings back row 7 alone, and tells of the others up to 9. */
   @Test
   void rowsThatARestoreLeftOutAreNotStoredAgain() {
     LaneInfo lane = create(TOPIC + TopicInfo.RESTORING, BY_HAND);
-    var passed = List.of(PassedNumber.of(row(9), Range.ALL));
+    var passed =
+        new PassedNames(List.of(), List.of(PassedNumber.of(row(9), Range.ALL)), new byte[0]);
     admin.call(new Operation.ImportNumbers(lane.id(), passed), Result.Written.class);
     admin.call(new Operation.ImportRecords(lane.id(), 0, List.of(row(7))), Result.Messages.class);
     admin.call(new Operation.FinishRestore(TOPIC, lane.topic()));

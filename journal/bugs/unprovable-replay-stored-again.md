@@ -1,0 +1,30 @@
+# unprovable-replay-stored-again
+
+- Status: open
+- Class: Wrong answers
+- Found by: a model, as what is left of [renamed-replay-stored-again](renamed-replay-stored-again.md) and [expired-replay-stored-again](expired-replay-stored-again.md)
+
+## How it shows
+
+A named producer replays a row that has expired. It is stored again, and the answer is `STORED`, in two cases:
+
+1. Its principal has changed, and has no `alias`. The copy has another ID. A row whose search takes over 3 s counts as expired.
+2. Its name was dropped for room. The copy has the same ID.
+
+Both are loud. The log commits a note ahead of the row, and health is degraded for 24 hours, or in the first case until there is an alias. The first replay is refused whole if it sends its namesake's last row within 3 s, as one that sends a batch does. One that waits for each row is refused once it reaches that row, or a retained one.
+
+## Why no fix exists
+
+Promise 8 bounds a log's state, so it cannot keep a fingerprint of every expired row, nor every name.
+
+1. Principal `a` has stored rows 0 to 100 as `outbox`, and they have expired. `b` sends row 50 under that name. In one history it is `a`'s row 50, and in another `b` is a second service, with a row of its own. The log's state and the request are the same in both. To refuse would let `a` [stop any producer by taking its name](departed-namesake-stops-a-producer.md), and would stop two that share one. So the row is stored in both.
+2. Once a log has had more names than its state can tell apart, two histories leave the same state: one in which this name has stored row 50, and one in which it has not. To refuse would stop new names in an old topic, and every producer that comes back with new rows.
+
+## What is not yet loud
+
+Format 5 has no place for the notes, and no name in a relayed send. An ID is a hash, so a log finds no namesake whose principal it was never told of. [The guide](../../docs/named-producers.md#possible-second-copies) lists those cases. All begin before `cluster upgrade`, but for a topic with more than 64 principals, and [some namesakes that meet only in a seal](../second-copies.md#a-change-of-principal).
+A copy also lacks the numbers of expired rows until both clusters are in format 6, and a copier of this release has carried them.
+
+## Test
+
+`NamesakesTest.aReplayOfExpiredRowsThatWaitsForEachStoresNone` is marked. `aRowThatCannotBeComparedIsStoredAndReportedUntilThereIsAnAlias` and `SpareNamesTest.aDroppedNameWhoseRowsHaveExpiredIsReported` show the reports.
