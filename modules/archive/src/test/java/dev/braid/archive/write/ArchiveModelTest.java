@@ -127,22 +127,23 @@ class ArchiveModelTest {
     topic.run(200);
     topic.observe(0, 0);
     long through = topic.archive.lastManifest();
+    int told = topic.sent.size();
     topic.run(200);
-    topic.observe(300, 0);
+    topic.observe(told + 50, 0);
     Manifest newest = topic.archive.newest();
     topic.archive.add(new Archive.Names(through, through + 1), PassedNames.NONE);
     topic.archive.add(new Archive.Names(newest.number(), newest.number() + 1), PassedNames.NONE);
 
     assertThat(leftOutBy(new RestorePlan(topic.archive, newest, Scope.RETAINED)))
         .containsExactlyInAnyOrderElementsOf(
-            topic.sent.subList(200, 300).stream().map(Delivery::id).toList());
+            topic.sent.subList(told, told + 50).stream().map(Delivery::id).toList());
   }
 
   @Test
   void expiryKeepsTheNumbersOfWhatItDeletes() {
     ModelTopic topic = new ModelTopic(4);
     topic.isNamed = true;
-    topic.run(600);
+    topic.run(1_000);
     topic.observe(400, 0);
     for (int before : List.of(100, 300)) {
       assertThat(ArchiveExpiry.run(topic.archive, 1_000L + before)).isPositive();

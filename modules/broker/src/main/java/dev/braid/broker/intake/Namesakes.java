@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -34,6 +33,7 @@ import org.agrona.collections.Long2LongHashMap;
  */
 final class Namesakes {
   private static final int MOST_NAMES = 1 << 15;
+  private static final int UNNAMED_OWNER = Identities.ownerOf("");
 
   /** A namesake delays a name for so long at most, which keeps promise 5. */
   private static final long SEARCH_NANOS = 3 * Clock.SECOND;
@@ -85,6 +85,7 @@ final class Namesakes {
   /** Who the rules let produce to each topic, and may have names here, as of this tick. */
   private final Map<Integer, List<String>> allowed = new HashMap<>();
 
+  private boolean hasUnnamedSent;
   private boolean hasTicked;
 
   Namesakes(LeaderContext context, ReadBacks readBacks, QueuedNumbers queued, NameNoting notes) {
@@ -102,6 +103,7 @@ final class Namesakes {
     String alias = name.isEmpty() ? null : aliasOf(principal, append);
     String holder = alias == null ? principal : alias;
     notes.notePrincipal(append.topic, holder);
+    hasUnnamedSent |= holder.isEmpty();
     if (!holder.equals(principal) && !ownIds.containsKey(append.producer)) {
       ownIds.put(append.producer, Identities.ofNamedProducer(principal, topicOf(append), name));
     }
@@ -190,19 +192,28 @@ final class Namesakes {
     return false;
   }
 
-  /** Whose names the topic may have here. */
+  /** Whose names the topic may have here. The unnamed principal is never noted. */
   private List<String> holdersOf(Append append) {
-    List<String> unnoted = allowed.computeIfAbsent(append.topic, _ -> allowedIn(append));
-    return Stream.concat(unnoted.stream(), notes.principalsOf(append.topic)).toList();
+    List<String> all =
+        new ArrayList<>(allowed.computeIfAbsent(append.topic, _ -> allowedIn(append)));
+    notes.principalsOf(append.topic).forEach(all::add);
+    if (hasUnnamedSent || mayHaveNames(UNNAMED_OWNER)) {
+      all.add("");
+    }
+    return all;
   }
 
   private List<String> allowedIn(Append append) {
-    WatermarkTable table = producers.table();
-    // A spare name does not say whose it was.
-    return Stream.concat(Stream.of(""), rules().producersOf(topicOf(append)))
-        .filter(it -> table.spareBytes() > 0 || table.bytesOf(Identities.ownerOf(it)) > 0)
-        .limit(NameNotes.MOST_PRINCIPALS + 1)
+    return rules()
+        .producersOf(topicOf(append))
+        .filter(it -> mayHaveNames(Identities.ownerOf(it)))
+        .limit(NameNotes.MOST_PRINCIPALS)
         .toList();
+  }
+
+  /** A spare name does not say whose it was. */
+  private boolean mayHaveNames(int owner) {
+    return producers.table().spareBytes() > 0 || producers.table().bytesOf(owner) > 0;
   }
 
   /** A namesake may have passed a row that a third has stored, so all are heard before any goes. */
