@@ -19,6 +19,7 @@ import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicRole;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.wire.Result;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -220,10 +221,10 @@ public interface Admin extends AutoCloseable {
   List<byte[]> exportNumbers(ClusterView view, int log, int topic);
 
   /**
-   * The same, for {@link #importNumbers}: see {@link
+   * A page of the same, for {@link #importNumbers}: see {@link
    * dev.braid.protocol.wire.Operation.ExportNames}.
    */
-  List<PassedNames> exportNames(ClusterView view, int log, int topic, long from);
+  Result.Names exportNames(ClusterView view, int log, int topic, long from);
 
   /** Starts, or calls off, the moving of every replica off a node. */
   void drainNode(int node, boolean draining);

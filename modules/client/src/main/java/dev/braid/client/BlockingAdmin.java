@@ -34,7 +34,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,8 +41,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongFunction;
-import java.util.stream.Stream;
 
 /** Makes each operation a {@link Call}, and waits for it. */
 final class BlockingAdmin implements Admin {
@@ -352,17 +349,9 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
-  public List<PassedNames> exportNames(ClusterView view, int log, int topic, long from) {
-    LongFunction<Result.Names> pageAt =
-        it ->
-            callLeader(
-                view, new Operation.ExportNames(Ids.of(0, log), topic, it), Result.Names.class);
-    return Stream.iterate(
-            pageAt.apply(from),
-            Objects::nonNull,
-            it -> it.next() == 0 ? null : pageAt.apply(it.next()))
-        .map(Result.Names::names)
-        .toList();
+  public Result.Names exportNames(ClusterView view, int log, int topic, long from) {
+    var export = new Operation.ExportNames(Ids.of(0, log), topic, from);
+    return callLeader(view, export, Result.Names.class);
   }
 
   private <T extends Result> T callLeader(

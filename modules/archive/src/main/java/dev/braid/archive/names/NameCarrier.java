@@ -10,13 +10,16 @@ import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.PassedNames;
 import dev.braid.protocol.wire.Operation.ExportNames;
 import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Result;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -70,7 +73,8 @@ public final class NameCarrier implements AutoCloseable {
         view.lanes().stream().filter(it -> it.topic() == topic).map(LaneInfo::log).distinct();
     NameTally tally = new NameTally();
     try {
-      inEach(logs, log -> admin.exportNames(view, log, topic, from)).forEach(tally::add);
+      inEach(logs, log -> pagesOf(it -> admin.exportNames(view, log, topic, it), from))
+          .forEach(tally::add);
       return Optional.of(tally.names());
     } catch (BraidException e) {
       if (e.code() != Problem.Code.UNSUPPORTED_VERSION) {
@@ -78,6 +82,15 @@ public final class NameCarrier implements AutoCloseable {
       }
       return Optional.empty();
     }
+  }
+
+  private static List<PassedNames> pagesOf(LongFunction<Result.Names> pageAt, long from) {
+    return Stream.iterate(
+            pageAt.apply(from),
+            Objects::nonNull,
+            it -> it.next() == 0 ? null : pageAt.apply(it.next()))
+        .map(Result.Names::names)
+        .toList();
   }
 
   private static <T> Stream<T> inEach(Stream<Integer> logs, Function<Integer, List<T>> call) {
