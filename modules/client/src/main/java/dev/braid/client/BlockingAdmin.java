@@ -1,5 +1,9 @@
 package dev.braid.client;
 
+import static dev.braid.client.AdminResults.await;
+import static dev.braid.client.AdminResults.expect;
+import static dev.braid.client.AdminResults.interrupted;
+
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Founder;
@@ -90,7 +94,7 @@ final class BlockingAdmin implements Admin {
             .map(node -> new Contact(List.of(node.info().address()), contact.token()))
             .map(node -> start(node, new Operation.Inspect(), INSPECT_TIMEOUT))
             .toList();
-    List<Result> results = answers.stream().map(BlockingAdmin::await).toList();
+    List<Result> results = answers.stream().map(AdminResults::await).toList();
     if (results.stream().noneMatch(Result.Report.class::isInstance)) {
       for (Result result : results) {
         if (Result.problemOf(result).code() == Problem.Code.DENIED) {
@@ -479,23 +483,5 @@ final class BlockingAdmin implements Admin {
               host.loop().execute(cancel);
               return null;
             });
-  }
-
-  private static Result await(CompletableFuture<Result> result) {
-    if (!Waits.await(result, Long.MAX_VALUE) && result.cancel(false)) {
-      throw interrupted("interrupted, and the operation may have been carried out");
-    }
-    return result.join();
-  }
-
-  private static BraidException interrupted(String message) {
-    return new BraidException(new Problem(Problem.Code.UNAVAILABLE, message));
-  }
-
-  private static <T extends Result> T expect(Result result, Class<T> type) {
-    if (!type.isInstance(result)) {
-      throw new BraidException(Result.problemOf(result));
-    }
-    return type.cast(result);
   }
 }
