@@ -89,6 +89,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Large orders](large-orders.md): work that only one call at a time can do
 - [A surge gets what is left](surges.md): a sale that its ledger cannot take waits by itself
 - [Announcing a sale](announced-sales.md): the topic lists the keys, and its leaders do the seals
+- [Forwarding](forwarding.md): a design, not yet built, in which the input's log commits a handler's outputs
 - [Workers sample the nodes](worker-sampling.md), and what pages, progress and leases cost in packets
 - [What a message costs a worker](delivery-cost.md), for each style of handler
 - [Passing a stuck sub-key](passing.md): holds in the children, and no copy
