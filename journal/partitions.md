@@ -1,7 +1,7 @@
 # Fixed partitions
 
 Most teams' consumers speak only Kafka's protocol, which orders within a partition and lets a consumer seek without warning. So a sub-key must keep one partition for life, and a message one offset. A lane gives neither.
-This page is about the topic that does. No port serves it to Kafka's consumers yet.
+This page is about the topic that does. [Another](kafka-consumers.md) is about the port that serves it.
 
 ## Why a copy
 

@@ -23,6 +23,7 @@ access: |
 
 grpc: false
 kafka: false
+kafkaConsumers: false
 
 # Pods that write every partitioned copy (docs/partitions.md). Set 2 or more before you create one.
 copiers: 0

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>dev.braid</groupId><artifactId>braid</artifactId><version>0.1.0</version><relativePath>../../pom.xml</relativePath></parent>
   <artifactId>braid-kafka</artifactId>
-  <description>A port for stock Kafka producers.</description>
+  <description>Ports for stock Kafka producers and consumers.</description>
   <dependencies>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-gateway</artifactId><version>${project.version}</version></dependency>
     <!-- Its protocol classes are internal, and move between releases. The two codecs are at the versions that it names. -->

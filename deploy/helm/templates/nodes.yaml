@@ -51,6 +51,9 @@ spec:
             - {name: BRAID_ACCESS, value: /etc/braid/access.rules}
             - {name: BRAID_GRPC, value: {{ $.Values.grpc | quote }}}
             - {name: BRAID_KAFKA, value: {{ $.Values.kafka | quote }}}
+            {{- if $.Values.kafkaConsumers }}
+            - {name: BRAID_KAFKA_CONSUMERS, value: "true"}
+            {{- end }}
             - {name: JAVA_OPTS, value: {{ $.Values.javaOpts | quote }}}
             {{- range $name, $value := $.Values.settings }}
             - {name: {{ print "BRAID_" ($name | upper | replace "-" "_") | quote }}, value: {{ kindIs "string" $value | ternary $value (toJson $value) | quote }}}

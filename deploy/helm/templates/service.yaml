@@ -17,3 +17,6 @@ spec:
     {{- if .Values.kafka }}
     - {name: kafka, port: 10400}
     {{- end }}
+    {{- if .Values.kafkaConsumers }}
+    - {name: kafka-consumers, port: 11400}
+    {{- end }}

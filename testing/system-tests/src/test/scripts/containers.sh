@@ -33,7 +33,7 @@ compose() {
   nodes=(node-1 node-2 node-3)
 }
 
-chart() { helm "$@" "$deploy/helm" --values "$deploy/helm/example-values.yaml" --set grpc=true,kafka=true,settings.replace-after-millis=600000; }
+chart() { helm "$@" "$deploy/helm" --values "$deploy/helm/example-values.yaml" --set grpc=true,kafka=true,kafkaConsumers=true,settings.replace-after-millis=600000; }
 helm_chart() {
   command -v helm >/dev/null || give_up "no helm"
   chart lint --strict --quiet && chart template braid >rendered || broken "Helm refuses the chart"

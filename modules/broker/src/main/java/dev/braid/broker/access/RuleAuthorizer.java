@@ -2,11 +2,9 @@ package dev.braid.broker.access;
 
 import dev.braid.broker.cluster.Tenant;
 import dev.braid.protocol.codec.MalformedException;
-import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
-import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Connection;
@@ -305,9 +303,11 @@ final class RuleAuthorizer implements Authorizer {
         operation instanceof Operation.FetchMap
             || operation instanceof Operation.IdentifyProducer
             || operation instanceof Operation.WriteStandby
+            || operation instanceof Operation.DescribeCopy
             || operation instanceof Operation.EnsureGroup;
-    if (!connection.isWritable()
-        || !share.calls.spend(cheap ? CHEAP_CALL_POINTS : DEAR_CALL_POINTS, access.nanos())) {
+    int points = cheap ? CHEAP_CALL_POINTS : DEAR_CALL_POINTS;
+    boolean isFree = operation instanceof Operation.OnPartitions; // As a worker's requests are.
+    if (!connection.isWritable() || !(isFree || share.calls.spend(points, access.nanos()))) {
       return defer(principal + " is making too many calls");
     }
     return needFor(operation);
@@ -320,7 +320,7 @@ final class RuleAuthorizer implements Authorizer {
       case Operation.IdentifyProducer it -> need(Action.PRODUCE, it.topic());
       case Operation.DescribeCluster _ -> ALLOWED; // It is censored.
       case Operation.Inspect _ ->
-          access.metadata().topics().stream().anyMatch(this::administers)
+          access.metadata().topics().stream().anyMatch(censor()::administers)
               ? ALLOWED
               : need(Action.OBSERVE, Rules.ALL); // It is censored.
       case Operation.Vouch _,
@@ -340,7 +340,8 @@ final class RuleAuthorizer implements Authorizer {
       case Operation.SetDeadLetters it ->
           need(Action.ADMINISTER, it.topic())
               .or(() -> need(Action.ADMINISTER, it.deadLetterTopic()));
-      case Operation.OnCursor it -> needOnLane(Action.ADMINISTER, it.lane());
+      case Operation.DescribeCopy it -> needToRead(it.topic() + Partitioning.SUFFIX, it.group());
+      case Operation.OnPartitions it -> needToRead(it);
       case Operation.Reading it -> needOnLane(Action.CONSUME, it.lane());
       case Operation.ImportRecords it ->
           needOnLane(Action.ADMINISTER, it.lane())
@@ -368,13 +369,34 @@ final class RuleAuthorizer implements Authorizer {
       case Operation.FinishRestore it ->
           need(Action.ADMINISTER, it.topic())
               .or(() -> need(Action.ADMINISTER, it.topic() + TopicInfo.RESTORING));
-      case Operation.SplitLane it -> needOnLane(Action.ADMINISTER, it.lane());
-      case Operation.MoveLane it -> needOnLane(Action.ADMINISTER, it.lane());
-      case Operation.MergeLanes it ->
-          Stream.concat(Stream.of(it.lane()), it.others().stream())
-              .flatMap(lane -> needOnLane(Action.ADMINISTER, lane).stream())
-              .findFirst();
+      case Operation.MergeLanes it -> needToMerge(it);
+      case Operation.LaneCommand it -> needOnLane(Action.ADMINISTER, it.lane());
     };
+  }
+
+  private Optional<Problem> needToMerge(Operation.MergeLanes merge) {
+    return Stream.concat(Stream.of(merge.lane()), merge.others().stream())
+        .flatMap(lane -> needOnLane(Action.ADMINISTER, lane).stream())
+        .findFirst();
+  }
+
+  private Optional<Problem> needToRead(String topic, String group) {
+    return group.isEmpty() ? need(Action.CONSUME, topic) : needToJoin(topic, topic, group);
+  }
+
+  private Optional<Problem> needToRead(Operation.OnPartitions call) {
+    TopicInfo topic = access.metadata().topic(call.topic()).orElse(null);
+    if (topic == null || !(call instanceof Operation.OnOffsets offsets)) {
+      return topic == null ? unknown(call.topic()) : needById(Action.CONSUME, topic);
+    }
+    return needById(Action.CONSUME, topic)
+        .or(
+            () ->
+                access.metadata().groups().stream()
+                    .filter(it -> it.id() == offsets.group() && it.topic() == topic.id())
+                    .findAny()
+                    .map(it -> needToJoin(topic.name(), topic.name(), it.name()))
+                    .orElseGet(() -> defer("this node knows of no group " + offsets.group())));
   }
 
   private Optional<Problem> needQuota(Optional<Integer> storedIn, int bytes) {
@@ -451,30 +473,11 @@ final class RuleAuthorizer implements Authorizer {
 
   @Override
   public Result censor(Result result) {
-    return switch (result) {
-      case Result.Cluster(ClusterView view) when !rules.allowsSeeing(principal, Rules.ALL) ->
-          new Result.Cluster(view.only(topic -> rules.allowsSeeing(principal, topic.name())));
-      case Result.Report(NodeReport report) -> new Result.Report(censor(report));
-      default -> result;
-    };
+    return censor().censor(result);
   }
 
-  private NodeReport censor(NodeReport report) {
-    NodeReport seen =
-        rules.allows(principal, Action.OBSERVE, Rules.ALL)
-            ? report
-            : report.only(access.metadata().view().only(this::administers));
-    return seen.withErrorsOnlyIn(this::maySeeValuesOf);
-  }
-
-  /** A node asks for its console, which any observer may see. */
-  private boolean maySeeValuesOf(int topic) {
-    String name = access.metadata().topic(topic).map(TopicInfo::name).orElse(Rules.ALL);
-    return !Identities.isNode(principal) && rules.allows(principal, Action.CONSUME, name);
-  }
-
-  private boolean administers(TopicInfo topic) {
-    return rules.allows(principal, Action.ADMINISTER, topic.name());
+  private Censor censor() {
+    return new Censor(rules, principal, access.metadata());
   }
 
   @Override

@@ -43,7 +43,10 @@ final class PartitionDecisions {
     }
     var created = (Change.TopicCreated) plain.changes().getFirst();
     TopicInfo copy =
-        created.topic().withPartitioning(new Partitioning(source.id(), create.by(), false));
+        created
+            .topic()
+            .withPartitioning(
+                new Partitioning(source.id(), create.by(), false, metadata.clusterId()));
     var strict = new GroupSettings(GroupSettings.BEGINNING, true);
     var copiers = new GroupInfo(copy.id() + 1, source.id(), Partitioning.COPIERS, strict);
     return Decision.of(
@@ -56,7 +59,8 @@ final class PartitionDecisions {
       return invalid("a partitioned copy is one for life, and no other topic can become one");
     }
     Partitioning it = topic.partitioning().orElseThrow();
-    TopicInfo begun = topic.withPartitioning(new Partitioning(it.source(), it.by(), true));
+    TopicInfo begun =
+        topic.withPartitioning(new Partitioning(it.source(), it.by(), true, it.cluster()));
     return it.begun() ? Decision.of() : Decision.of(new Change.TopicChanged(begun, List.of()));
   }
 

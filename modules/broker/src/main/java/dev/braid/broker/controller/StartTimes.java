@@ -5,6 +5,7 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.lane.TimeHistory;
 import dev.braid.protocol.model.Era;
+import dev.braid.protocol.model.GroupOffset;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicInfo;
@@ -66,7 +67,8 @@ final class StartTimes {
   void place(Operation operation, Consumer<Result> failed, Consumer<OptionalLong> placed) {
     if (!(operation instanceof Operation.Starting it) || !wouldStartAGroup(it)) {
       placed.accept(OptionalLong.empty());
-    } else if (it.ageMillis() <= 0 && it.startMillis() <= GroupSettings.BEGINNING) {
+    } else if (it.ageMillis() <= 0
+        && (it.startMillis() <= GroupSettings.BEGINNING || isUnplaced(it))) {
       placed.accept(OptionalLong.of(it.startMillis()));
     } else {
       waiting.add(new Waiting(it, now() - ageOf(it), now(), failed, placed));
@@ -74,6 +76,12 @@ final class StartTimes {
         poll();
       }
     }
+  }
+
+  private boolean isUnplaced(Operation.Starting it) {
+    return it instanceof Operation.EnsureGroup
+        && it.startMillis() == GroupOffset.UNPLACED_START
+        && metadata.topic(it.topic()).flatMap(TopicInfo::partitioning).isPresent();
   }
 
   private boolean wouldStartAGroup(Operation.Starting it) {

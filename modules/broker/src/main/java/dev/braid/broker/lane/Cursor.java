@@ -3,12 +3,14 @@ package dev.braid.broker.lane;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.protocol.codec.Since;
+import dev.braid.protocol.model.GroupOffset;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -25,6 +27,8 @@ import java.util.stream.Stream;
  *     others, or for room for theirs
  * @param passed whether the lane's children may read each position as soon as it is finished here
  * @param holds no slice is partly in one
+ * @param unplaced see {@link GroupOffset#UNPLACED_START}. Any change ends that
+ * @param note present if its last change was a commit of the whole partition
  */
 public record Cursor(
     int group,
@@ -34,7 +38,46 @@ public record Cursor(
     Parking parking,
     @Since(3) List<Long> inheritedFrom,
     @Since(4) boolean passed,
-    @Since(4) List<Hold> holds) {
+    @Since(4) List<Hold> holds,
+    @Since(6) boolean unplaced,
+    @Since(6) Optional<String> note) {
+  Cursor(
+      int group,
+      boolean released,
+      long sinceMillis,
+      List<Slice> slices,
+      Parking parking,
+      List<Long> inheritedFrom,
+      boolean passed,
+      List<Hold> holds) {
+    this(
+        group,
+        released,
+        sinceMillis,
+        slices,
+        parking,
+        inheritedFrom,
+        passed,
+        holds,
+        false,
+        Optional.empty());
+  }
+
+  /** In a partition. With no note, the place is not one that a reader should be told of. */
+  Cursor placed(Slice whole, Optional<String> text) {
+    return new Cursor(
+        group,
+        released,
+        sinceMillis,
+        List.of(whole),
+        parking,
+        inheritedFrom,
+        passed,
+        holds,
+        text.isEmpty(),
+        text);
+  }
+
   /** Everything below this has been handled, or is in the dead-letter topic. */
   public long offset() {
     long least = Long.MAX_VALUE;

@@ -1,10 +1,13 @@
 package dev.braid.broker.lane;
 
 import dev.braid.protocol.model.GroupInfo;
+import dev.braid.protocol.model.GroupOffset;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Range;
+import dev.braid.protocol.model.TopicRole;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Gives each group its first slices of a lane, and every slice a grant that was never used before.
@@ -47,10 +50,13 @@ final class Grants {
             readersOf(lane, group, readers).stream()
                 .map(reader -> new Slice(next(), reader.range(), offset, reader.worker()))
                 .toList();
-        lane.cursors.put(
-            group.id(),
+        Cursor cursor =
             new Cursor(
-                group.id(), released, since, slices, Parking.NONE, List.of(), false, List.of()));
+                group.id(), released, since, slices, Parking.NONE, List.of(), false, List.of());
+        boolean unplaced =
+            lane.role() == TopicRole.PARTITIONED && since == GroupOffset.UNPLACED_START;
+        lane.cursors.put(
+            group.id(), unplaced ? cursor.placed(slices.getFirst(), Optional.empty()) : cursor);
       }
     }
   }

@@ -16,7 +16,9 @@ record Caller(Connection connection, Authorizer authorizer, long call, int forma
       Result.Failed.of(Problem.Code.UNAVAILABLE, "earlier replies are still unread");
 
   void answer(Result result) {
-    boolean fits = !(result instanceof Result.Messages) || connection.isWritable();
+    boolean fits =
+        !(result instanceof Result.Messages || result instanceof Result.Partitions)
+            || connection.isWritable();
     connection.send(
         Reply.CODEC.encode(
             new Reply.Answer(call, fits ? authorizer.censor(result) : NO_ROOM), format));

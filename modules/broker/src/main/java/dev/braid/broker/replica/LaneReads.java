@@ -77,18 +77,29 @@ final class LaneReads {
   }
 
   private void readPage(Lane lane, Range range, long from, long to, Consumer<Result> done) {
-    if (from >= to) {
-      done.accept(new Result.Messages(new Page(lane.id(), from, from, new byte[0])));
+    var request = PageRequest.onePage(lane.id(), range, from, to, 0);
+    readPage(lane, request, page -> done.accept(new Result.Messages(page)), done);
+  }
+
+  /**
+   * At every position. The page ends with the message that reaches so many bytes, if not before.
+   */
+  void readAll(
+      Lane lane, long from, long to, int bytes, Consumer<Page> found, Consumer<Result> failed) {
+    int most = Math.min(bytes, PageRequest.PAGE_BYTES);
+    readPage(
+        lane, new PageRequest(lane.id(), List.of(Range.ALL), from, to, 0, most), found, failed);
+  }
+
+  private void readPage(
+      Lane lane, PageRequest request, Consumer<Page> found, Consumer<Result> failed) {
+    if (request.from() >= request.limit()) {
+      found.accept(new Page(lane.id(), request.from(), request.from(), new byte[0]));
     } else {
       reader.read(
           lane,
-          PageRequest.onePage(lane.id(), range, from, to, 0),
-          pages ->
-              onRead(
-                  lane,
-                  pages,
-                  it -> done.accept(new Result.Messages(lane.stamped(it.first()))),
-                  done));
+          request,
+          pages -> onRead(lane, pages, it -> found.accept(lane.stamped(it.first())), failed));
     }
   }
 

@@ -58,6 +58,7 @@ final class Leader {
   final RepeatAudit repeats;
   BooleanSupplier mayHaveAnOldCatalog;
   private final LeadProofs proofs;
+  private final PartitionCalls partitions;
   final OpenCommands commands = new OpenCommands();
   private final CallsUnderWay calls = new CallsUnderWay();
   private final Imports restores;
@@ -86,6 +87,7 @@ final class Leader {
     this.reads = new LaneReads(context);
     this.repeats = new RepeatAudit(context.node(), context.lanes());
     this.proofs = new LeadProofs(context);
+    this.partitions = new PartitionCalls(context, reads, proofs);
     this.restores = intake.newImports();
     this.standbys = new StandbyIntake(context, intake, meters, this::onOffered);
     this.exports = new WatermarkExports(context);
@@ -104,6 +106,7 @@ final class Leader {
     context.proposals().close();
     intake.close();
     proofs.close();
+    partitions.close();
     repeats.stop();
   }
 
@@ -113,6 +116,7 @@ final class Leader {
     context.lanes().apply(entry, frame, context.proposals());
     intake.onApplied();
     deliveries.onApplied();
+    partitions.onApplied();
     if (shape != context.lanes().shape()) {
       shape = context.lanes().shape();
       planner.onLanesChanged();
@@ -264,6 +268,8 @@ final class Leader {
       reads.perform(read, done);
     } else if (operation instanceof Operation.Reading read) {
       proofs.await(() -> reads.perform(read, done), done);
+    } else if (operation instanceof Operation.OnPartitions onPartitions) {
+      partitions.perform(onPartitions, done);
     } else if (operation instanceof Operation.ImportRecords records) {
       restores.perform(records, done);
     } else if (operation instanceof Operation.ImportNumbers numbers) {

@@ -4,6 +4,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Entry;
+import dev.braid.protocol.model.TopicRole;
 import java.util.ArrayDeque;
 
 /**
@@ -56,11 +57,15 @@ public final class Evictions {
     }
   }
 
-  /** When the oldest message that is yet to be read was stored. With no group, none is read. */
+  /**
+   * When the oldest message that is yet to be read was stored. With no group, none is read; but a
+   * partition's readers may need none, and it would keep its whole log's flood in the cache.
+   */
   private static long unreadFromMillis(Lanes lanes) {
     long oldest = Long.MAX_VALUE;
     for (Lane lane : lanes.all()) {
-      long read = Math.max(lane.index().start(), lane.cursors().isEmpty() ? 0 : lane.readByAll());
+      boolean awaitsAGroup = lane.cursors().isEmpty() && lane.role() != TopicRole.PARTITIONED;
+      long read = Math.max(lane.index().start(), awaitsAGroup ? 0 : lane.readByAll());
       if (read < lane.end()) {
         oldest = Math.min(oldest, lane.index().millisAt(read));
       }

@@ -114,6 +114,10 @@ final class MessageBuilder {
       }
     }
     keep(header, content);
+    return hashed(content);
+  }
+
+  static String hashed(byte[] content) {
     return "sha256:" + HexFormat.of().formatHex(Identities.sha256().digest(content));
   }
 

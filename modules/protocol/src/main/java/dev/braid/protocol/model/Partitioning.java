@@ -6,8 +6,9 @@ package dev.braid.protocol.model;
  *
  * @param source the ID of the topic that it copies
  * @param begun whether its logs have been told what had expired before it was made
+ * @param cluster the cluster's ID when it was made. A restore changes that
  */
-public record Partitioning(int source, Partitioner by, boolean begun) {
+public record Partitioning(int source, Partitioner by, boolean begun, long cluster) {
   public static final int FORMAT = 6;
   public static final int MOST_PARTITIONS = 1_024;
 

@@ -30,16 +30,20 @@ class KafkaFuzzTest {
   @ArgumentsSource(Corpus.class)
   @FuzzTest(maxDuration = Decoders.DURATION)
   void kafkaRequest(byte[] frame) {
+    List.of(Side.values()).forEach(side -> parse(side, frame));
+  }
+
+  private static void parse(Side side, byte[] frame) {
     for (boolean isWhole : List.of(true, false)) {
       try {
-        KafkaRequest request = KafkaRequest.parse(ByteBuffer.wrap(frame.clone()), isWhole);
+        KafkaRequest request = KafkaRequest.parse(side, ByteBuffer.wrap(frame.clone()), isWhole);
         RequestHeader header = request.header();
         ByteBuffer answer =
             switch (request.body()) {
               case FetchRequestData it -> KafkaRequest.encode(header, Refusals.of(it));
               case FindCoordinatorRequestData it ->
                   KafkaRequest.encode(header, Refusals.of(it, header.apiVersion()));
-              default -> request.versionsResponse(true);
+              default -> request.versionsResponse(side, true);
             };
         assertThat(answer.getInt()).isEqualTo(header.correlationId());
       } catch (ProtocolException refused) {

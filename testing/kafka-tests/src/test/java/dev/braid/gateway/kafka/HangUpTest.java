@@ -24,6 +24,7 @@ class HangUpTest {
   private final ManualLoop loop = new ManualLoop();
   private final PortThread thread =
       new PortThread(
+          Side.PRODUCERS,
           node.gateway,
           new GatewayThread(new Host(loop, (_, _) -> new Unanswered(), new Random(1)), null),
           new Brokers(

@@ -3,19 +3,24 @@ package dev.braid.gateway.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.archive.mirror.Partitions;
 import dev.braid.client.Admin;
 import dev.braid.client.Braid;
+import dev.braid.client.Producer;
 import dev.braid.net.Tls;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Partitioner;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
 import dev.braid.server.local.LocalNode;
 import dev.braid.server.security.Authority;
+import dev.braid.view.GroupLag;
 import dev.braid.view.Health;
 import dev.braid.view.Snapshot;
 import java.io.IOException;
@@ -28,8 +33,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -49,6 +56,12 @@ final class KafkaCluster implements BeforeAllCallback, AfterAllCallback {
 
   private final int nodes;
   private final boolean secure;
+  private final Map<String, String> settings = new HashMap<>(Map.of(KafkaPort.SETTING, "on"));
+  private final CompletableFuture<Void> stop = new CompletableFuture<>();
+
+  /** Null until a copy is made. */
+  private Thread copier;
+
   Braid braid;
   private int topics;
 
@@ -61,6 +74,13 @@ final class KafkaCluster implements BeforeAllCallback, AfterAllCallback {
     this.secure = secure;
   }
 
+  /** With the consumers' port too. */
+  static KafkaCluster forConsumers(int nodes, boolean secure) {
+    KafkaCluster cluster = new KafkaCluster(nodes, secure);
+    cluster.settings.put(ConsumerPort.SETTING, "on");
+    return cluster;
+  }
+
   @Override
   public void beforeAll(ExtensionContext tests) throws IOException {
     start(tests.getRequiredTestClass().getSimpleName());
@@ -69,7 +89,7 @@ final class KafkaCluster implements BeforeAllCallback, AfterAllCallback {
   void start(String name) throws IOException {
     Path clusters = Files.createDirectories(Path.of("target", "clusters").toAbsolutePath());
     folder = Files.createTempDirectory(clusters, name);
-    Launch launch = Launch.DEFAULT.withSettings(Map.of("kafka", "on"));
+    Launch launch = Launch.DEFAULT.withSettings(settings);
     processes = LocalCluster.found(folder.resolve("cluster"), nodes, launch, secure);
     // Only node 1, which the tests never freeze.
     var builder = Braid.builder().seeds(processes.seeds().subList(0, 1)).threads(2).timeout(LIMIT);
@@ -106,6 +126,58 @@ final class KafkaCluster implements BeforeAllCallback, AfterAllCallback {
 
   Address port(int node) {
     return processes.addressesOf(KafkaPort.SETTING).get(node - 1);
+  }
+
+  Address consumerPort() {
+    return processes.addressesOf(ConsumerPort.SETTING).getFirst();
+  }
+
+  String consumerPorts() {
+    return joined(processes.addressesOf(ConsumerPort.SETTING));
+  }
+
+  static String joined(List<Address> addresses) {
+    return String.join(",", addresses.stream().map(Address::toString).toList());
+  }
+
+  /** Makes a partitioned copy, which this process writes. */
+  void copy(String topic, int partitions) {
+    admin.createPartitions(topic, partitions, Partitioner.SUB_KEY);
+    if (copier == null) {
+      copier = Thread.ofPlatform().start(this::runCopier);
+    }
+  }
+
+  private void runCopier() {
+    try {
+      Partitions.run(braid, stop);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** One event for each of so many orders of one shop. */
+  void send(String topic, int messages) {
+    try (Producer producer = braid.producer(topic)) {
+      IntStream.range(0, messages)
+          .mapToObj(
+              i -> producer.send(Message.of("shop", "order" + i, ("event" + i).getBytes(UTF_8))))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+  }
+
+  void keepBriefly(String topic) {
+    admin.alterTopic(
+        topic, TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofSeconds(1)));
+  }
+
+  long lagOf(String topic, String group) {
+    Snapshot now = Snapshot.take(admin);
+    return GroupLag.totals(now, List.of(admin.cluster().topic(topic).orElseThrow())).stream()
+        .filter(it -> it.name().equals(group))
+        .mapToLong(GroupLag.Total::lagMessages)
+        .sum();
   }
 
   /** For a Java client of node 1 of a secure cluster. */
@@ -175,6 +247,8 @@ final class KafkaCluster implements BeforeAllCallback, AfterAllCallback {
 
   @Override
   public void afterAll(ExtensionContext tests) throws IOException {
+    stop.complete(null);
+    await("the copier's end", () -> copier == null || !copier.isAlive());
     processes.close();
     if (braid != null) {
       braid.close();

@@ -102,7 +102,7 @@ final class MovingProxy implements AutoCloseable {
           gateway) {
         for (int batches = 0; ; ) {
           byte[] frame = RawClient.readFrame(client);
-          KafkaRequest request = KafkaRequest.parse(ByteBuffer.wrap(frame), true);
+          KafkaRequest request = KafkaRequest.parse(Side.PRODUCERS, ByteBuffer.wrap(frame), true);
           if (request.body() instanceof ApiVersionsRequestData it) {
             software = it.clientSoftwareName() + " " + it.clientSoftwareVersion();
           }

@@ -61,6 +61,10 @@ final class Program implements AutoCloseable {
     return contentOf(output.toFile());
   }
 
+  void requireRunning() {
+    assertThat(process.isAlive()).as(this::outputSoFar).isTrue();
+  }
+
   void signal(String name) {
     assertThat(succeeds("sh", "-c", "kill -s $0 $1", name, Long.toString(process.pid())))
         .as(this::outputSoFar)

@@ -25,6 +25,14 @@ record StockClient(Kind kind, String path) {
   static final String CLASS_PATH = System.getProperty("java.class.path");
   static final String JVM = Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
+  private static final List<String> SMALL_JVM =
+      List.of(
+          JVM,
+          "-XX:TieredStopAtLevel=1",
+          "-XX:+UseSerialGC",
+          "-Xmx128m",
+          "--enable-native-access=ALL-UNNAMED",
+          "-Dbraid.log=warn");
   static final StockClient JAVA = new StockClient(Kind.JAVA, "");
   static final StockClient PYTHON = new StockClient(Kind.PYTHON, "/usr/bin/python3");
   static final StockClient KCAT = new StockClient(Kind.KCAT, "kcat");
@@ -56,6 +64,13 @@ record StockClient(Kind kind, String path) {
     };
   }
 
+  /** The command that runs a class or a source file, with the tests' libraries. */
+  static List<String> java(String... arguments) {
+    return Stream.of(SMALL_JVM, List.of("-cp", CLASS_PATH), List.of(arguments))
+        .flatMap(List::stream)
+        .toList();
+  }
+
   void assumeInstalled() {
     assumeTrue(isInstalled(), "needs the packages kcat and python3-confluent-kafka");
   }
@@ -66,8 +81,7 @@ record StockClient(Kind kind, String path) {
     List<String> command = new ArrayList<>();
     switch (kind) {
       case JAVA -> {
-        command.addAll(List.of(JVM, "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx128m"));
-        command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-Dbraid.log=warn"));
+        command.addAll(SMALL_JVM);
         command.addAll(List.of("-cp", path + File.pathSeparator + CLASS_PATH));
         command.addAll(List.of(JavaProducer.class.getName(), topic));
       }
