@@ -54,7 +54,7 @@ At each tick, and as each call begins or ends, a worker sends its vouchers a *pl
 So a starved worker need do nothing. Two vouchers start, even at one address, and go from gateway to gateway as they fail. A stream lingers for 1.5 s, so that back-to-back calls do not have a gateway dial every node for each.
 
 TypeScript's vouchers run on the thread that already carried its streams. Python has no thread outside its lock, so they run in a child process, the *watchdog*, which all of a process's workers share.
-It reads plans from a pipe, and ends when that closes. So it dies with its worker, and a lost zone's slices move after one lease, as before. On Linux it does not vouch for a process that has been stopped by a signal.
+It reads plans from a pipe, and ends when that closes. It has [a twin](bugs/killed-watchdog-overlaps-a-call.md), which the costs below do not count. So it dies with its worker, and a lost zone's slices move after one lease, as before. On Linux it does not vouch for a process that has been stopped by a signal.
 
 ### Cost
 

@@ -173,6 +173,7 @@ class _Stream:
         if now - self._heard_at > SILENCE_SECONDS and not self._may_be_starved():
             raise SilenceError("UNAVAILABLE", "the gateway is silent")
         self.tell_watchdog()
+        watchdog.require()
         has_more_places = any(it not in self._member._running for it in self._hung)
         if self._member._stopping or has_more_places:
             self.leave()
@@ -205,11 +206,10 @@ class _Stream:
             ages = [now - began for began in member._running.values()]
         return [] if member._aborted else [it for it in ages if it < member._options.handler_timeout]
 
-    def tell_watchdog(self) -> None:
-        """At each tick, and as each call begins or ends."""
+    def tell_watchdog(self) -> bool:
+        """At each tick, and as each call begins or ends. False if nothing could vouch for a call."""
         with self._member._changed:
-            if self._opening:
-                watchdog.tell(self._key, self._opening, self._plan())
+            return not self._opening or watchdog.tell(self._key, self._opening, self._plan())
 
     def _plan(self) -> Plan:
         """To vouch for slow calls if the gateway is in doubt, or once this process is too starved to know that."""
@@ -236,8 +236,8 @@ class Call:
         deliveries = [_delivery(it) for it in batch.deliveries]
         with stream._member._changed:
             stream._member._running[self] = time.monotonic()
-            stream.tell_watchdog()  # Before the lease is checked, since it may wait.
-            if stream.closed or stream.clock.now() * 1000 >= batch.begin_by_millis:
+            is_watched = stream.tell_watchdog()  # Before the lease is checked, since it may wait.
+            if not is_watched or stream.closed or stream.clock.now() * 1000 >= batch.begin_by_millis:
                 del stream._member._running[self]
                 stream.tell_watchdog()
                 stream.renewing[batch.id] = batch

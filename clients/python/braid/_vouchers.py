@@ -1,6 +1,6 @@
 """Has gateways vouch for workers, so that their calls keep their messages when their own gateways fail.
 
-This runs in the watchdog's process, where no handler can keep the interpreter's lock from it.
+This runs in the watchdog's processes, where no handler can keep the interpreter's lock from it.
 """
 
 import contextlib
@@ -8,6 +8,7 @@ import logging
 import os
 import pickle
 import queue
+import signal
 import sys
 import threading
 import time
@@ -42,7 +43,8 @@ class Plan(NamedTuple):
 class _Vouchers:
     """Those of one call of Consume."""
 
-    def __init__(self, gateways: Gateways, request: bytes) -> None:
+    def __init__(self, worker: int, gateways: Gateways, request: bytes) -> None:
+        self._worker = worker
         self._gateways = gateways
         self._request = request
         self._threads: dict[int, threading.Thread] = {}
@@ -50,7 +52,7 @@ class _Vouchers:
 
     def is_wanted(self) -> bool:
         plan = self.plan
-        return plan.begin <= time.monotonic() < plan.end and not _is_parent_stopped()
+        return plan.begin <= time.monotonic() < plan.end and not _is_stopped(self._worker)
 
     def request(self) -> bytes:
         request = wire.VouchRequest.FromString(self._request)
@@ -106,16 +108,16 @@ class _Vouch:
         self._outbox.put(None)
 
 
-def _is_parent_stopped() -> bool:
+def _is_stopped(process: int) -> bool:
     """As by SIGSTOP: its workers have then failed. Only Linux tells."""
     try:
-        return Path(f"/proc/{os.getppid()}/stat").read_bytes().rpartition(b")")[2].split()[0] == b"T"
+        return Path(f"/proc/{process}/stat").read_bytes().rpartition(b")")[2].split()[0] == b"T"
     except OSError:
         return False
 
 
-def serve() -> None:
-    """Follows the plans on standard input. That ends with the workers' process, and so does this one."""
+def serve(worker: int, twin: int) -> None:
+    """Follows the plans on standard input. That ends with the workers' process, and so do this one and any twin."""
     logging.disable()
     streams: dict[int, _Vouchers] = {}
 
@@ -124,11 +126,14 @@ def serve() -> None:
             while True:
                 key, opening, plan = pickle.load(sys.stdin.buffer)
                 if opening:
-                    streams[key] = _Vouchers(*opening)
+                    streams[key] = _Vouchers(worker, *opening)
                 if plan:
                     streams[key].plan = plan
                 else:
                     streams.pop(key).plan = Plan()
+        if twin:
+            os.kill(twin, signal.SIGKILL)
+            os.waitpid(twin, 0)
         os._exit(0)
 
     reader = threading.Thread(target=read, daemon=True)

@@ -1,30 +1,44 @@
-"""A second process that vouches for this one's workers. A thread could not, while a handler keeps the lock."""
+"""Two more processes that vouch for this one's workers. A thread could not, while a handler keeps the lock.
+
+Nor could it replace a process then, so each of the two is told everything, and does all the work.
+"""
 
 import contextlib
 import itertools
 import multiprocessing.spawn
 import os
 import pickle
+import signal
 import subprocess
 import sys
 import threading
 import time
 from collections.abc import Iterator
+from typing import BinaryIO
 
 from . import _vouchers
 from ._cluster import Gateways, log
 
 # A signal to the whole group or service leaves it running, since workers finish their calls before they stop.
+# It forks before it imports gRPC. The twin reads its plans from the second pipe.
 _PROGRAM = f"""import sys
-sys.path[:] = sys.argv[1:]
-import signal
+worker, second = map(int, sys.argv[1:3])
+sys.path[:] = sys.argv[3:]
+import os, signal
 for it in signal.Signals:
     if it.name in ("SIGINT", "SIGTERM", "SIGHUP", "SIGQUIT", "SIGUSR1", "SIGUSR2"):
         signal.signal(it, signal.SIG_IGN)
+twin = 0
+if sys.platform != "win32":
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    if not (twin := os.fork()):
+        os.dup2(second, 0)
+    os.close(second)
 from {_vouchers.__name__} import serve
-serve()"""
+serve(worker, twin)"""
 
 _RESTART_SECONDS = 1
+_EXIT_SECONDS = 1
 
 # One that reads nothing from a full pipe for so long is frozen. Its workers wait until then.
 _FROZEN_MILLIS = 5_000
@@ -32,44 +46,90 @@ _FROZEN_MILLIS = 5_000
 _Opening = tuple[Gateways, bytes]
 
 
+def _pipe() -> tuple[BinaryIO, BinaryIO]:
+    reading, writing = os.pipe()
+    return open(reading, "rb", buffering=0), open(writing, "wb", buffering=0)
+
+
+def _write(pipe: BinaryIO, data: bytes) -> None:
+    waited = 0
+    while data:
+        try:
+            data = data[os.write(pipe.fileno(), data) :]
+        except BlockingIOError:
+            if (waited := waited + 1) > _FROZEN_MILLIS:
+                raise TimeoutError("it has stopped reading") from None
+            time.sleep(0.001)
+
+
 class _Process:
-    """One run of the watchdog."""
+    """One run of the watchdog: a child, and its twin."""
 
     def __init__(self) -> None:
         python = multiprocessing.spawn.get_executable()
         if not python or (getattr(sys, "frozen", False) and os.fsdecode(python) == sys.executable):
             raise OSError("this program has no interpreter to run")
-        command = [python, "-c", _PROGRAM, *map(str, sys.path)]
-        self._child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
-        assert self._child.stdin and self._child.stdout
-        self.input, self._output = self._child.stdin, self._child.stdout
+        (first, to_first), (second, to_second), (self._lifeline, held) = _pipe(), _pipe(), _pipe()
+        self._inputs = [to_first] if sys.platform == "win32" else [to_first, to_second]
+        self._listening = self._inputs.copy()
+        with first, second, held:
+            command = [python, "-c", _PROGRAM, *map(str, [os.getpid(), second.fileno(), *sys.path])]
+            passed = [] if sys.platform == "win32" else [second.fileno(), held.fileno()]
+            self._child = subprocess.Popen(command, stdin=first, stdout=subprocess.PIPE, bufsize=0, pass_fds=passed)
         self._streams: set[int] = set()
+        self._is_armed = False
         if sys.platform != "win32":
-            os.set_blocking(self.input.fileno(), False)
+            for it in self._inputs:
+                os.set_blocking(it.fileno(), False)
+        self._await_ready()
 
-    def await_ready(self) -> None:
-        if not any(line.endswith(_vouchers.READY) for line in self._output):
+    def _await_ready(self) -> None:
+        assert self._child.stdout
+        ready = (line for line in self._child.stdout if line.endswith(_vouchers.READY))
+        if not all(next(ready, None) for _ in self._inputs):
             self.close()
             raise OSError(f"it ended with status {self._child.returncode}")
 
+    def arm(self, is_in_a_call: bool) -> None:
+        """Has Linux kill this process if both of those end during a call, whose messages may then go to another."""
+        if sys.platform == "linux" and is_in_a_call != self._is_armed:
+            import fcntl
+
+            self._is_armed = is_in_a_call
+            fcntl.fcntl(self._lifeline, fcntl.F_SETOWN, os.getpid())
+            fcntl.fcntl(self._lifeline, fcntl.F_SETSIG, signal.SIGKILL)
+            fcntl.fcntl(self._lifeline, fcntl.F_SETFL, os.O_ASYNC if is_in_a_call else 0)
+
     def tell(self, key: int, opening: _Opening, plan: _vouchers.Plan | None) -> None:
+        """It forgets one of the two that does not listen."""
         data = pickle.dumps((key, None if key in self._streams else opening, plan))
         (self._streams.add if plan else self._streams.discard)(key)
-        while data:
-            data = data[self._write(data) :]
+        for pipe in self._listening.copy():
+            try:
+                _write(pipe, data)
+            except OSError as e:
+                log.warning("the workers' watchdog has failed, and will be started again: %s", e)
+                self._listening.remove(pipe)
 
-    def _write(self, data: bytes) -> int:
-        for _ in range(_FROZEN_MILLIS):
-            with contextlib.suppress(BlockingIOError):
-                return os.write(self.input.fileno(), data)
-            time.sleep(0.001)
-        raise TimeoutError("it has stopped reading")
+    def is_whole(self) -> bool:
+        return self._listening == self._inputs
+
+    def listens(self) -> bool:
+        return bool(self._listening)
 
     def close(self) -> None:
-        self._child.kill()
-        self._child.wait()
-        self.input.close()
-        self._output.close()
+        self.arm(False)
+        self.close_pipes()
+        try:
+            self._child.wait(_EXIT_SECONDS)
+        except subprocess.TimeoutExpired:
+            self._child.kill()
+            self._child.wait()
+
+    def close_pipes(self) -> None:
+        assert self._child.stdout
+        for it in *self._inputs, self._lifeline, self._child.stdout:
+            it.close()
 
 
 class _Watchdog:
@@ -78,55 +138,76 @@ class _Watchdog:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._process: _Process | None = None
+        self._plans: dict[int, tuple[_Opening, _vouchers.Plan]] = {}
         self._workers = 0
         self._restart_at = 0.0
+        self._failure: OSError | None = None
         self.keys = itertools.count()
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
         with self._lock:
-            if not self._process:
-                try:
-                    process = _Process()
-                    process.await_ready()
-                except OSError as e:
-                    raise RuntimeError(
-                        f"a worker needs a second Python process, which cannot start: {e}. If Python is embedded or"
-                        " frozen, name an interpreter with multiprocessing.set_executable"
-                    ) from e
-                self._process = process
+            if not self._is_listening():
+                self._restart()
+            self.require()
             self._workers += 1
         try:
             yield
         finally:
             with self._lock:
                 self._workers -= 1
-                if not self._workers:
-                    self._close()
+                if not self._workers and self._process:
+                    self._process.close()
+                    self._process, self._plans = None, {}
 
-    def tell(self, key: int, opening: _Opening, plan: _vouchers.Plan | None) -> None:
-        """No plan means that the stream is over. One that is lost comes again at the next tick."""
+    def require(self) -> None:
+        if self._failure:
+            raise RuntimeError(
+                f"a worker needs a second Python process, which cannot start: {self._failure}. If Python is embedded"
+                " or frozen, name an interpreter with multiprocessing.set_executable"
+            ) from self._failure
+
+    def tell(self, key: int, opening: _Opening, plan: _vouchers.Plan | None) -> bool:
+        """No plan means that the stream is over. Says whether any process has been told."""
         with self._lock:
-            try:
-                if not self._process and self._workers and time.monotonic() >= self._restart_at:
-                    self._restart_at = time.monotonic() + _RESTART_SECONDS
-                    self._process = _Process()
-                if self._process:
-                    self._process.tell(key, opening, plan)
-            except OSError as e:
-                log.warning("the workers' watchdog has failed, and will be started again: %s", e)
-                self._close()
+            if not self._process:
+                return False
+            self._plans.pop(key, None)
+            if plan:
+                self._plans[key] = opening, plan
+            self._process.arm(self._is_in_a_call())
+            self._process.tell(key, opening, plan)
+            is_due = not self._process.is_whole() and time.monotonic() >= self._restart_at
+            if is_due or not (self._is_listening() or self._failure):
+                self._restart()
+            return self._is_listening()
 
-    def _close(self) -> None:
-        if self._process:
-            self._process.close()
-            self._process = None
+    def _is_in_a_call(self) -> bool:
+        return any(plan.end for _, plan in self._plans.values())
+
+    def _is_listening(self) -> bool:
+        return self._process is not None and self._process.listens()
+
+    def _restart(self) -> None:
+        """What is left of the old run vouches until the new one is ready."""
+        try:
+            new = _Process()
+        except OSError as e:
+            self._restart_at = time.monotonic() + _RESTART_SECONDS
+            self._failure = None if self._is_listening() else e
+            return
+        old, self._process, self._failure = self._process, new, None
+        new.arm(self._is_in_a_call())
+        for key, (opening, plan) in self._plans.items():
+            new.tell(key, opening, plan)
+        if old:
+            old.close()
 
     def on_forked(self) -> None:
         """The child must not keep its parent's watchdog alive."""
         if self._process:
-            self._process.input.close()
-        self._lock, self._process, self._workers = threading.Lock(), None, 0
+            self._process.close_pipes()
+        self._lock, self._process, self._plans, self._workers = threading.Lock(), None, {}, 0
 
 
 watchdog = _Watchdog()

@@ -40,6 +40,10 @@ def command(*words):
     subprocess.run([os.environ["BRAID"], *words], check=True, stdout=subprocess.DEVNULL)
 
 
+def children_of(process):
+    return [int(it) for it in subprocess.run(["pgrep", "-P", str(process)], stdout=subprocess.PIPE).stdout.split()]
+
+
 def read(topic, count, cluster=CLUSTER, before=lambda batch: None):
     got = []
 
@@ -413,6 +417,68 @@ class ClientTest(unittest.TestCase):
             producer.send(PAYMENT)
         read(self.topic, 1, CLUSTER, kill_it)
         self.assertEqual([it.returncode is not None for it in children], [True, True])
+
+    def test_either_watchdog_vouches_for_a_call_that_keeps_the_lock(self):
+        for index, fault in (0, signal.SIGKILL), (1, signal.SIGKILL), (0, signal.SIGSTOP), (1, signal.SIGSTOP):
+            with self.subTest(index=index, fault=fault), self.locked_worker() as (worker, both, is_vouched_anew):
+                os.kill(both[index], fault)
+                try:
+                    self.assertTrue(is_vouched_anew())
+                    self.assertIsNone(worker.poll())
+                finally:
+                    if fault == signal.SIGSTOP:
+                        os.kill(both[index], signal.SIGKILL)
+
+    def test_a_call_does_not_outlive_both_watchdogs(self):
+        with self.locked_worker() as (worker, both, _):
+            for it in both:
+                os.kill(it, signal.SIGKILL)
+            self.assertEqual(worker.wait(60), -signal.SIGKILL)
+
+    def test_both_watchdogs_are_replaced_before_the_next_call(self):
+        watchdog, opening = braid._watchdog.watchdog, (braid._cluster.Gateways(CLUSTER), b"")
+        with watchdog.running():
+            old = watchdog._process
+            for it in old._child.pid, *children_of(old._child.pid):
+                os.kill(it, signal.SIGKILL)
+            old._lifeline.read()
+            old._child.wait()
+            self.assertTrue(watchdog.tell(next(watchdog.keys), opening, braid._vouchers.Plan(1, 2)))
+            self.assertIsNot(watchdog._process, old)
+
+    @contextlib.contextmanager
+    def locked_worker(self):
+        """It is in a call. Its gateway ends every stream of a voucher at once."""
+
+        def consume(requests, context):
+            yield wire.ConsumeResponse(binding=wire.Binding(group=1)).SerializeToString()
+            batch = wire.Batch(id=1, begin_by_millis=1 << 62, deliveries=[wire.Delivery()])
+            yield wire.ConsumeResponse(batch=batch).SerializeToString()
+            yield from (b"" for _ in requests)
+
+        def vouch(requests, context):
+            streams.release()
+            yield b""
+
+        def is_vouched_anew():
+            """By more streams than the one that failed can have left."""
+            while streams.acquire(blocking=False):
+                pass
+            return all(streams.acquire(timeout=60) for _ in range(5))
+
+        wire, serve, streams = braid.braid_pb2, grpc.stream_stream_rpc_method_handler, threading.Semaphore(0)
+        methods = {"Vouch": serve(vouch), "Consume": serve(consume)}
+        gateway = grpc.server(ThreadPoolExecutor(8), [grpc.method_handlers_generic_handler("braid.v1.Braid", methods)])
+        port = gateway.add_insecure_port("127.0.0.1:0")
+        gateway.start()
+        with subprocess.Popen([sys.executable, "-c", LOCKED_WORKER, f"127.0.0.1:{port}"]) as worker:
+            try:
+                self.assertTrue(is_vouched_anew())
+                [child] = children_of(worker.pid)
+                yield worker, [child, *children_of(child)], is_vouched_anew
+            finally:
+                worker.kill()
+                gateway.stop(None)
 
     def test_a_watchdog_outlasts_signals_that_its_program_may_handle(self):
         watchdog = braid._watchdog.watchdog
