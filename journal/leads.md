@@ -8,7 +8,6 @@ Models read these in the code, or saw them once. None has been repeated, so none
 | producers | With three clusters of `record/mix.py` on four cores, two runs ended with named sends that had no answer. In one, 136 sends failed for good as unknown, past a producer window of 20 s |
 | nodes | `MembersCheck` counts a restart only once it has an epoch. A replica that was cut off may serve beside one retired disk, while a second has testified and has yet to take one |
 | reads | Each read at a lane's end commits an entry, which may use up a full disk's reserve |
-| rollbacks | In format 4, a replica with [a later history](bugs/later-history-goes-unnoticed.md#limits) may be refilled if a leader that is not yet listed is silent for 1 s |
 | nodes | Once, with `node/directory` unopenable on all five nodes, one ignored the controller's node as newer |
 | switches | Once, a worker was wrongly told that its group was deleted. By reading, both places that say so act on a current directory |
 | the check | `archives_brief`, `mirrors_brief` and `named` have run only on four busy cores, where they broke promises of time and no others. Writes waited up to 7.3 s after a cold start, and once 5.9 s with no fault, while the machine stalled |
@@ -24,6 +23,7 @@ These leads about delivery are closed.
 | --- | --- |
 | A repair's merge inherits one parked ID twice | Shown, and [fixed](bugs/parked-in-both-histories.md) |
 | A long call from a lost history overlaps another | Shown, and [fixed](bugs/call-of-a-lost-history.md) |
+| An update with a gap lets a group at the end skip messages | Shown as a trim, and [fixed](bugs/gapped-update-passes-for-news.md) |
 | Leases or reads use up a full disk's reserve | Shown, and fixed for [leases](bugs/leases-use-up-the-reserve.md) and [reads](bugs/reads-use-up-the-reserve.md) |
 | A worker whose first tunnel fails loses its slice | Not shown. On 20 seeds with seven nodes, a worker in a call was cut off from its leader, along with one or two other nodes, and kept its slice. An election at the same time was not tried |
 | Children overtake a passed parent just after an outage | By reading, they overtake only slices that were stuck, in a lane with over 32 stuck messages. G9.6 says that those come later |
@@ -57,7 +57,6 @@ None of these was traced or shown.
 
 ## Since fb4bf858
 
-- By reading, a group that starts at the end may still skip messages after a log has gone back. A controller's update with a gap counts as an answer, though nothing of it is applied, and `MembersCheck` then no longer suspects an old catalog. It is not known to be reachable.
 - `ReliefTest.nothingMovesWhenEveryBrokerIsAsFull` fails on about one seed in six: a full log sheds to another.
 - With nodes that saw four cores, `PageTest`'s lanes twice failed to merge from 8 to 6 in two minutes. It passes on eight.
 - A partitioned copy that waits at its quota was 38 s behind while health passed. Only its copier's log named the quota.

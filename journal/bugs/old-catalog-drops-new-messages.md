@@ -22,7 +22,7 @@ and nothing holds its trims back until there has been one. [end-moves-after-a-ro
 
 ## Fix
 
-Once most of a log's voters have restarted, its leader trims nothing until the controller has answered its node (`MembersCheck.mayHaveAnOldCatalog`). `trust-disk` waives that.
+Once most of a log's voters have restarted, its leader trims nothing until its node has made [a quorum read](gapped-update-passes-for-news.md) of the controller (`MembersCheck.mayHaveAnOldCatalog`). `trust-disk` waives that.
 
 ## Cost
 

@@ -36,7 +36,7 @@ public final class MembersCheck {
   /** Those heard to inquire while this process is not cleared. They may have no new epoch yet. */
   private final Set<ReplicaId> restarting = new TreeSet<>();
 
-  /** As they were when the controller last answered this node. */
+  /** As they were before this node's last quorum read. An update may have a gap, or be old. */
   private List<Epochs.Latest> atLastNews = List.of();
 
   private boolean passed;
@@ -94,7 +94,6 @@ public final class MembersCheck {
   public boolean review() {
     boolean controllerAnswers = node.facts().controllerAnswers(node.nanos());
     List<ReplicaId> voters = replica.voters();
-    atLastNews = controllerAnswers ? epochs.all() : atLastNews;
     if (!restarting.isEmpty() && isTrusted()) {
       restarting.clear();
     }
@@ -108,14 +107,23 @@ public final class MembersCheck {
       vouched = false;
     } else if (!passed || (restarted > 0 && !needsNone(voters))) {
       askPeers(voters);
-      if (!asking && (!passed || controllerAnswers)) {
-        List<Epochs.Latest> asked = epochs.all();
-        asking = true;
-        node.peers().awaitCurrentMetadata(() -> onRead(asked), this::onUnanswered);
+      if (!passed || controllerAnswers) {
+        askTheController();
       }
+    }
+    if (controllerAnswers && !atLastNews.equals(epochs.all())) {
+      askTheController();
     }
     unanswered &= !passed;
     return passed;
+  }
+
+  private void askTheController() {
+    if (!asking) {
+      List<Epochs.Latest> asked = epochs.all();
+      asking = true;
+      node.peers().awaitCurrentMetadata(() -> onRead(asked), this::onUnanswered);
+    }
   }
 
   private void askPeers(List<ReplicaId> voters) {
@@ -190,6 +198,7 @@ public final class MembersCheck {
   }
 
   private void onRead(List<Epochs.Latest> asked) {
+    atLastNews = asked;
     if (isListed()) {
       asking = false;
       clear(asked);
