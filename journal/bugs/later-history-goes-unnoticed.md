@@ -37,7 +37,7 @@ The leaders crashed because MicroRaft answers an append below its commit index b
 By reading, with no script:
 
 - Nothing shows a last entry that the replica never knew to be committed, or a lane whose stamps at that offset retention has dropped.
-- In format 4, [a refill goes ahead](unlisted-leader-refills-a-later-history.md) if a leader that the directory does not list yet has given no page within 1 s, or one whose voters share a machine. A leader that does not serve is silent, and may need this replica before it can.
+- [A refill goes ahead](unlisted-leader-refills-a-later-history.md#limits) under a leader of fb4bf858 that gives no verdict.
 - If the third replica has the higher term, it may win an election. The other two are then set aside, and the log waits, with every message still on a disk.
 
 ## Cost

@@ -18,7 +18,7 @@ If the directory lists that leader for its term, it has committed without this r
 
 ## Limits
 
-The refill [still goes ahead](unlisted-leader-refills-a-later-history.md) after 1 s if the directory does not list the leader, as while the controller is down, or if two of the log's voters share a machine. To wait there could stop the log for good after a single failure. Format 5 does not compare in this way.
+The refill still went ahead if the directory did not list the leader, or if two of the log's voters shared a machine. That has [its own fix](unlisted-leader-refills-a-later-history.md).
 
 ## Cost
 

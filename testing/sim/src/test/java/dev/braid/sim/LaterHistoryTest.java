@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.client.ProducerOptions;
-import dev.braid.knownbugs.KnownBug;
+import dev.braid.log.LogMessage;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.Format;
+import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.codec.Tag;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
@@ -17,6 +19,7 @@ import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimOutbox;
 import dev.braid.sim.cluster.SimProducer;
+import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.SimDisk;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
@@ -78,7 +81,6 @@ class LaterHistoryTest {
   }
 
   @Test
-  @KnownBug(value = "unlisted-leader-refills-a-later-history", failure = "all that was saved")
   void andThoughTheDirectoryHasYetToListThatLeader() {
     startWithSlowComparisons();
     SimNode third = cluster.nodes().getLast();
@@ -100,6 +102,59 @@ class LaterHistoryTest {
           forgetOldEntries(two);
           world.runFor(3 * SECOND);
         });
+  }
+
+  /** Such a leader has committed nothing in its term, and needs the third for that. */
+  @ParameterizedTest(name = "format {0}")
+  @ValueSource(ints = {Format.FIRST_ROLLING, 5, Format.CURRENT})
+  void andThoughTheLeaderDoesNotServeYet(int format) {
+    start(3, format);
+
+    loseAndFindAgain(Third.DOWN, 200, two -> withholdCommitsFor(12 * SECOND, two));
+  }
+
+  @ParameterizedTest(name = "format {0}")
+  @ValueSource(ints = {Format.FIRST_ROLLING, 5, Format.CURRENT})
+  void butSuchALeaderRefillsOneThatIsOnlyBehind(int format) {
+    start(3, format);
+    SimNode third = cluster.nodes().getLast();
+    third.machine().kill();
+    send(200);
+    withholdCommitsFor(3_600 * SECOND, cluster.nodes().subList(0, 2));
+
+    third.start();
+
+    send(1);
+    assertThat(cluster.readAll()).containsExactlyInAnyOrderElementsOf(owed);
+    assertThat(third.broker().report().notices()).noneMatch(it -> it.text().contains("set aside"));
+  }
+
+  /** The two restart and elect leaders of lanes, whose appends only the third will get. */
+  private void withholdCommitsFor(long nanos, List<SimNode> two) {
+    long until = world.now() + nanos;
+    Machine third = cluster.nodes().getLast().machine();
+    cluster
+        .aim()
+        .atPeerFrame(
+            it ->
+                world.now() < until
+                    && it.to() != third
+                    && it.from() != third
+                    && hasEntriesOfLanes(it.bytes()))
+        .always()
+        .drop();
+    forgetOldEntries(two);
+  }
+
+  private static boolean hasEntriesOfLanes(byte[] frame) {
+    try {
+      return PeerMessage.CODEC.decode(frame) instanceof PeerMessage.OfLog it
+          && it.log() != Ids.CONTROLLER_LOG
+          && it.message() instanceof LogMessage.Append append
+          && !append.frames().isEmpty();
+    } catch (MalformedException greeting) {
+      return false;
+    }
   }
 
   private void startWithSlowComparisons() {

@@ -1,5 +1,6 @@
 package dev.braid.broker.cluster;
 
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.NodeInfo;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,6 +13,7 @@ public final class NodeFacts {
   private final Copies<NodeFacts> copies = new Copies<>();
   private final Map<Integer, Long> heaps = new TreeMap<>();
   private final Map<Integer, String> machines = new TreeMap<>();
+  private final Map<Integer, Integer> formats = new TreeMap<>();
   private long answeredUntil = Long.MIN_VALUE;
   private long servesFrom = Long.MIN_VALUE;
   private LogLoads loads = LogLoads.UNKNOWN;
@@ -105,6 +107,17 @@ public final class NodeFacts {
 
   public void setHeapOf(int node, long bytes) {
     change(it -> it.heaps.put(node, bytes));
+  }
+
+  /** That of the node's release, as of its last hello. An unknown one is of this release. */
+  public int newestFormatOf(int node) {
+    return formats.getOrDefault(node, Format.CURRENT);
+  }
+
+  public void setNewestFormatOf(int node, int format) {
+    if (format != newestFormatOf(node)) {
+      change(it -> it.formats.put(node, format));
+    }
   }
 
   /** As the node last said, which may be ahead of the metadata. An unknown one is on its own. */

@@ -6,6 +6,7 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.relay.RelayReceiver;
 import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.FrameCodec;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Connection;
@@ -62,6 +63,9 @@ final class PeerSession implements Session.Stage {
     this.format = format;
     this.peer = hello.node();
     this.theirClusterId = hello.clusterId();
+    if (!fence.isForeign(theirClusterId)) {
+      node.facts().setNewestFormatOf(peer, hello.version() - Format.VERSION_OFFSET);
+    }
   }
 
   void welcome() {

@@ -15,13 +15,18 @@ import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds whether a replica has committed what its log has lost. Messages change no directory, so
- * only the logs can show that. A replica asks before it is deleted, and before it follows a leader
- * that has committed without it.
+ * only the logs can show that. A replica asks before it is deleted or refilled, and before it
+ * follows a leader that has committed without it.
  */
 public final class HistoryCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryCheck.class);
+  private static final int EARLY_VERDICT_FORMAT = 6;
+
   private final LogContext node;
   private final ReplicaContext context;
   private final Replica replica;
@@ -80,7 +85,7 @@ public final class HistoryCheck {
               it ->
                   it.voters().stream()
                       .filter(voter -> voter.node() == it.leader())
-                      .forEach(leader -> compareWith(leader, it.term())));
+                      .forEach(leader -> compareWith(leader, it.term(), false)));
     }
     return false;
   }
@@ -105,9 +110,13 @@ public final class HistoryCheck {
       lost = true;
     } else if (append.term() < replica.term() || !replica.isOpen()) {
       replica.receive(from, epoch, append);
-    } else if (append.gap() && mustCompareBeforeRefilling()) {
+    } else if (append.gap() && mustCompareBeforeRefilling(append)) {
       held = new Held(from, epoch, append);
-      compareWith(from, append.term());
+      if (hasStamps()) {
+        ask(from);
+      } else {
+        compareWith(from, append.term(), mayRefill(append));
+      }
     } else if (append.term() == followedTerm) {
       replica.receive(from, epoch, append);
     } else if (beginsItsTerm(append) || !hasStamps() || hasNothingToAsk()) {
@@ -141,14 +150,19 @@ public final class HistoryCheck {
     return node.format().get() >= LogMessage.Aside.FORMAT;
   }
 
-  private boolean mustCompareBeforeRefilling() {
-    return !hasStamps()
+  /** If so, its sender has applied more than this replica, and can compare before it serves. */
+  private boolean mayRefill(LogMessage.Append append) {
+    return append.gap() && append.previous().index() >= replica.appliedIndex();
+  }
+
+  private boolean mustCompareBeforeRefilling(LogMessage.Append append) {
+    return (!hasStamps() || mayRefill(append))
         && !hasNothingToAsk()
         && (comparedAt.isEmpty() || !comparedAt.equals(replica.settledAt()));
   }
 
   /** A leader of an earlier term may only be behind. */
-  private void compareWith(ReplicaId leader, int term) {
+  private void compareWith(ReplicaId leader, int term, boolean isAhead) {
     Optional<Point> applied = replica.settledAt().filter(it -> it.term() <= term);
     if (comparison != null || applied.isEmpty()) {
       return;
@@ -158,20 +172,20 @@ public final class HistoryCheck {
             node,
             log.orElseThrow(),
             leader.node(),
+            isAhead,
             ends().stream().map(LogMessage.LaneEnd::lane).toList(),
             verdict -> {
               comparison = null;
               if (verdict == Verdict.UNKNOWN && hasServed(leader, term)) {
                 return; // Its next append begins another comparison.
               }
-              comparedAt = applied;
               onAnswer(leader, new LogMessage.OfHistory(applied.get(), verdict));
               onCompared.run();
             });
     comparison.askNext();
   }
 
-  /** If not, it may be silent until it has refilled this replica, which must then not wait. */
+  /** If not, it may be silent until this replica has followed it. */
   private boolean hasServed(ReplicaId leader, int term) {
     List<ReplicaId> voters = listedVoters();
     long machines =
@@ -181,6 +195,16 @@ public final class HistoryCheck {
             .log(context.log())
             .filter(it -> it.leader() == leader.node() && it.term() == term)
             .isPresent();
+  }
+
+  /** Answers {@link LastMessages} for a leader that does not serve yet. */
+  public void onQuestion(int from, PeerMessage.ReadToCompare question) {
+    log.filter(it -> !it.leads() && isElected())
+        .ifPresent(it -> LastMessages.answer(node, it, from, question));
+  }
+
+  private boolean isElected() {
+    return replica.leader() == node.id();
   }
 
   public void onRead(PeerMessage.CopierAnswer answer) {
@@ -203,9 +227,14 @@ public final class HistoryCheck {
         .toList();
   }
 
-  /** Any replica may be behind, so only a leader that has just committed can say what is lost. */
+  /**
+   * Any replica may be behind. So only a leader can say what is lost, once it has applied as much
+   * as the asker, or has just committed.
+   */
   private void answer(CheckedLog own, ReplicaId asker, LogMessage.AskHistory question) {
-    if (!own.leads() || hasAll(own.lanes(), question)) {
+    if (isElected() && replica.appliedIndex() >= question.applied().index()) {
+      reply(own, asker, question, Verdict.LOST);
+    } else if (!own.leads() || hasAll(own.lanes(), question)) {
       reply(own, asker, question, Verdict.UNKNOWN);
     } else {
       own.afterACommit(() -> reply(own, asker, question, Verdict.LOST));
@@ -238,9 +267,27 @@ public final class HistoryCheck {
     if (answer.verdict() == Verdict.KEPT && listedVoters().contains(from)) {
       kept = Optional.of(answer.applied()).filter(_ -> replica.mayBeDeleted());
     }
-    if (!lost && held != null && held.from.equals(from)) {
+    if (!lost && held != null && held.from.equals(from) && mayFollow(held, answer.verdict())) {
+      comparedAt = held.append.gap() ? Optional.of(answer.applied()) : comparedAt;
       follow(held);
     }
+  }
+
+  /**
+   * A refill destroys, so it needs a verdict. But a leader of a release before format 6 gives none
+   * until it serves, and may need this replica for that.
+   */
+  private boolean mayFollow(Held first, Verdict verdict) {
+    if (verdict == Verdict.KEPT || !mayRefill(first.append)) {
+      return true;
+    } else if (node.facts().newestFormatOf(first.from.node()) >= EARLY_VERDICT_FORMAT) {
+      return false;
+    }
+    LOG.warn(
+        "log {}: node {} runs an older release, so this replica is refilled with no comparison",
+        context.log(),
+        first.from.node());
+    return true;
   }
 
   private List<ReplicaId> listedVoters() {

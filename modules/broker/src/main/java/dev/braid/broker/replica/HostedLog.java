@@ -99,6 +99,12 @@ final class HostedLog {
     }
   }
 
+  void onReadToCompare(int from, PeerMessage.ReadToCompare question) {
+    if (question.log() == id && !closed) {
+      history.onQuestion(from, question);
+    }
+  }
+
   void onCopierAnswer(PeerMessage.CopierAnswer answer) {
     history.onRead(answer);
   }

@@ -165,6 +165,9 @@ public final class LogLoops {
   public void onPeerMessage(int from, PeerMessage.ToLeader message) {
     linkOf(message.log())
         .tell(it -> it.withLeader(message.log(), leader -> leader.onPeerMessage(from, message)));
+    if (message instanceof PeerMessage.ReadToCompare question) {
+      tellReplicas(it -> it.onReadToCompare(from, question));
+    }
   }
 
   public void onCopierQuestion(PeerMessage.ToLeader question, Consumer<PeerMessage> reply) {
