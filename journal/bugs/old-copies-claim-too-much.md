@@ -32,7 +32,7 @@ Refusing to mirror or restore in format 4 was also proposed. It would stop a sta
 
 A read of an upgraded topic prints the same messages and ends with 0, but says that earlier ones may have expired. A read of an older archive first makes a binary search of its manifests.
 
-In the third and fifth rows only messages show the format. So a copy that was made in format 4 is [still overclaimed](raised-copy-claims-too-much.md) there if the lanes that are read got no message before the raise, or for the time between their last message and a forced promotion. Nothing was stored that could tell.
+In the third and fifth rows only messages showed the format, which [was not enough](raised-copy-claims-too-much.md).
 
 ## Test
 

@@ -6,6 +6,5 @@
   <description>Reads what a topic holds, outside any group.</description>
   <dependencies>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-client</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>dev.braid</groupId><artifactId>braid-known-bugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

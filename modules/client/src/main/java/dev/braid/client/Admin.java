@@ -177,7 +177,8 @@ public interface Admin extends AutoCloseable {
 
   /**
    * The time of day at which a lane last saved a copy of a message that was first saved elsewhere;
-   * or 0. Copies from before format 5 do not count. It fails as overtaken if the lane has expired.
+   * or 0. For a lane of format 4, it is a time by which that format had ended. It fails as
+   * overtaken if the lane has expired.
    */
   long dateCopies(long lane);
 

@@ -56,8 +56,8 @@ public final class Copies {
   }
 
   /**
-   * A bound on the same time, where no log has dated the end of format 4; or 0. A log does so only
-   * if it goes from there straight to format 6 or later.
+   * A bound on the same time, in format 4, or where a node of a release before format 6 has not
+   * dated its end; or 0.
    */
   public long undatedMillis() {
     if (lanes.parentsFirst().stream().anyMatch(Copies::isInFormat4)) {

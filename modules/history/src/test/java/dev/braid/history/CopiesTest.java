@@ -4,7 +4,6 @@ import static dev.braid.history.LiveLanesTest.lane;
 import static dev.braid.history.LiveLanesTest.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.Ids;
@@ -41,16 +40,6 @@ class CopiesTest {
     assertThat(copies.copiedMillis()).isEqualTo(1_005);
     assertThat(copies.undatedMillis()).isEqualTo(1_006);
     assertThat(lanes(0, NOW, 0).copies().undatedMillis()).as("with none").isEqualTo(1_009);
-  }
-
-  @Test
-  @KnownBug(value = "raised-copy-claims-too-much", failure = "the start of the claimed span")
-  void aCopyOfFormat4ClaimsNothingBeforeItsForcedPromotion() {
-    long promotedAt = 2_000;
-
-    assertThat(lanes(0, NOW, 0).copies().undatedMillis())
-        .as("the start of the claimed span")
-        .isGreaterThanOrEqualTo(promotedAt);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.braid.history.Query;
 import dev.braid.history.Span;
 import dev.braid.protocol.model.Range;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** Finds until when an archive's topic may have been a copy in format 4, which kept no trace. */
 public final class UndatedCopies {
@@ -15,6 +16,18 @@ public final class UndatedCopies {
   /** That time of day; or 0, if no message of that format is as late as the query's first time. */
   public static long untilMillis(Archive archive, Query query) {
     return archive.undatedMillis().orElseGet(() -> byStamps(archive, query.fromMillis()));
+  }
+
+  /** Notes in an archive that an older copier began what only its live topic can tell. */
+  public static void note(Archive archive, LongSupplier liveUncopiedMillis) {
+    if (archive.undatedMillis().isEmpty()) {
+      long live = liveUncopiedMillis.getAsLong();
+      Manifest newest = archive.newest();
+      if (live > newest.start().droppedMillis()) {
+        Manifest first = stampedOrNewest(archive, archive.expired().manifests(), newest);
+        archive.addUndated(Math.max(first.timeMillis(), first.stamps().isEmpty() ? live : 0));
+      }
+    }
   }
 
   /** An older copier noted nothing, but only the messages of later formats have stamps. */

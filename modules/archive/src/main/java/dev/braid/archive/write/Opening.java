@@ -6,6 +6,7 @@ import dev.braid.archive.format.Identity;
 import dev.braid.archive.format.Manifest;
 import dev.braid.archive.format.TopicState;
 import dev.braid.archive.names.NameCarrier;
+import dev.braid.archive.read.UndatedCopies;
 import dev.braid.archive.store.StoreException;
 import dev.braid.client.Admin;
 import dev.braid.client.BraidException;
@@ -76,6 +77,8 @@ final class Opening {
       }
       archive.add(first);
     }
+    UndatedCopies.note(
+        archive, () -> new LiveLanes(admin, names.topic(), Query.ALL).copies().uncopiedMillis());
     Manifest newest = archive.newest();
     if (newest.number() > archive.expired().manifests()) {
       archive.manifest(newest.number() - 1, newest); // The store may have gone back under a keeper.

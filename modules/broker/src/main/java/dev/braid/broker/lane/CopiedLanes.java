@@ -36,7 +36,6 @@ final class CopiedLanes {
   record Times(List<LastCopy> lanes) implements Ending {}
 
   private static final int TIMES_FORMAT = 5;
-  private static final int UNDATED_FORMAT = 6;
   private static final Codec<Ending> ENDING = Codec.of(Ending.class);
 
   private final Lanes lanes;
@@ -114,8 +113,9 @@ final class CopiedLanes {
    * Dates every lane as the log leaves format 4, which had no stamps. Any of them may have been
    * part of a standby or a restore until then, and that format kept no trace of it.
    */
-  void beginHistory(int format) {
-    if (format >= UNDATED_FORMAT && lanes.historyStamp == HistoryStamp.UNKNOWN) {
+  void beginHistory(Command.BeginHistory begin, int format) {
+    begin.undated().forEach(id -> lanes.find(id).ifPresent(it -> date(it, lanes)));
+    if (format >= UndatedLanes.FORMAT && lanes.historyStamp == HistoryStamp.UNKNOWN) {
       lanes.all().forEach(it -> date(it, lanes));
     }
   }

@@ -1,6 +1,7 @@
 package dev.braid.broker.replica;
 
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.UndatedLanes;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.storage.PageReader;
 import dev.braid.broker.storage.PageRequest;
@@ -51,8 +52,34 @@ final class LaneReads {
       case Operation.ReadLane read -> read(lane, read, done);
       case Operation.SearchLane search -> search(lane, search, done);
       case Operation.LocateTimes locate -> locate(lane, locate, done);
-      case Operation.DateCopies _ -> done.accept(new Result.LastCopy(lane.copiedMillis()));
+      case Operation.DateCopies _ -> date(lane, done);
     }
+  }
+
+  /** Of a lane that may be an undated copy, it gives a time by which format 4 had ended. */
+  private void date(Lane lane, Consumer<Result> done) {
+    LongConsumer answer = millis -> done.accept(new Result.LastCopy(millis));
+    long first = UndatedLanes.firstStamped(lane).orElse(lane.end());
+    if (!UndatedLanes.include(lane, context.metadata()) || first < lane.index().start()) {
+      answer.accept(lane.copiedMillis()); // Or a later message has expired, which bounds any claim.
+    } else if (first >= lane.end()) {
+      answer.accept(Era.timeOfDay(latestMillis(lane)));
+    } else {
+      reader.read(
+          lane,
+          PageRequest.onePage(lane.id(), Range.ALL, first, first + 1, 0),
+          pages ->
+              onRead(
+                  lane,
+                  pages,
+                  it ->
+                      answer.accept(Era.timeOfDay(new Page.Reader(it.first()).next().timeMillis())),
+                  done));
+    }
+  }
+
+  private long latestMillis(Lane lane) {
+    return lane.seal().map(Seal::timeMillis).orElse(context.lanes().clock().timeMillis());
   }
 
   private Result absenceOf(Operation.Reading operation) {
@@ -166,7 +193,7 @@ final class LaneReads {
   private void locate(Lane lane, Operation.LocateTimes locate, Consumer<Result> done) {
     long start = lane.index().start();
     long end = lane.end();
-    long latest = lane.seal().map(Seal::timeMillis).orElse(context.lanes().clock().timeMillis());
+    long latest = latestMillis(lane);
     long dropped = Era.timeOfDay(start < end ? lane.index().millisAt(start) : latest);
     long born = Era.timeOfDay(lane.birth().timeMillis());
     boolean closed = lane.isSealed() || lane.isFrozen();

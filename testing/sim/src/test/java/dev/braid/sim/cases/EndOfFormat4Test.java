@@ -12,7 +12,9 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimAdmin;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.World;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Any lane of format 4 may be part of a copy, even an empty one, so the raise dates them all. */
@@ -38,6 +40,49 @@ class EndOfFormat4Test {
     cluster.awaitWhole();
     assertThat(dateOf(old)).isEqualTo(millis);
     assertThat(dateOf(later)).isZero();
+  }
+
+  /** Nothing dated those lanes, and an empty one looks like any other. */
+  @Test
+  void afterARaiseTo5TheyClaimNothingBeforeTheirFirstLaterMessageOrTheNextRaise() {
+    cluster.awaitWhole();
+    long empty = laneOf("empty");
+    long idle = laneOf("idle");
+    long busy = laneOf("busy");
+    sendTo("idle");
+    sendTo("busy");
+    world.runFor(60 * SECOND);
+    long raisedAt = clusterMillis();
+    admin.call(new Operation.RaiseFormat(5), Result.Done.class);
+    world.runFor(SECOND);
+    sendTo("busy");
+    long firstLater = dateOf(busy);
+    long later = laneOf("later");
+    sendTo("busy");
+
+    assertThat(firstLater).isGreaterThan(raisedAt);
+    assertThat(List.of(dateOf(empty), dateOf(idle))).allMatch(it -> it > firstLater);
+
+    admin.call(new Operation.RaiseFormat(Format.CURRENT), Result.Done.class);
+    List<Long> dates = List.of(dateOf(empty), dateOf(idle));
+    sendTo("busy");
+    cluster.nodes().forEach(it -> it.machine().losePower());
+    cluster.nodes().forEach(SimNode::start);
+    cluster.awaitWhole();
+    assertThat(List.of(dateOf(empty), dateOf(idle))).isEqualTo(dates).allMatch(it -> it > raisedAt);
+    assertThat(dateOf(busy)).isEqualTo(firstLater);
+    assertThat(dateOf(later)).isZero();
+  }
+
+  private long clusterMillis() {
+    admin.createTopic("now", 1, TopicSettings.DEFAULT);
+    return admin.view().topics().getLast().createdMillis();
+  }
+
+  private void sendTo(String topic) {
+    SimProducer producer = cluster.producer(topic);
+    cluster.await("it is saved", producer.send("merchant", "")::isSaved);
+    producer.crash();
   }
 
   private long laneOf(String topic) {
