@@ -1418,6 +1418,9 @@ No second reader has seen these:
 - `LostLineageTest.aSurvivingChildLearnsWhereItsReopenedParentEnded` wanted one fix that was not built. Its successor has the same rollback, lets retention pass, and wants the parent itself to give its new end and stamps. `RetiredLaneTest` shows that a bookmark is then refused. **Second reader:** As strict in format 6, though no one test takes a bookmark through a real rollback. The old mark also stood for format 5, which keeps the bug, so `andInFormat5` is now marked. It, and a marked test in `LaterHistoryTest`, share the set-up of older tests, whose steps and assertions are unchanged.
 - The check's `restores` now wants health to be degraded once a newer folder's node has stopped, and then dismisses that folder, as an operator must. **Second reader:** Stricter. For node 5 the new fact cannot fail, since the killed leader is still down; but the dismissal fails unless the folder is listed. The same steps passed on real processes with no load.
 - `PledgeTest.assertThatNothingIsLost` read the topic, and only then listed the saved sends. So one that was saved during the read counted as lost, which a shift of 100 ms in an election brought out. It now lists them first, and reads again until no more have been saved. **Second reader:** As strict. Its last read must hold every send that was saved by the end of that read, which is the old assertion.
+- `LostLineageTest.andInFormat5` was marked, and wanted the descendants of a kept lane to be retired in format 5, which has no message for that. Its successor wants the lane listed and health degraded, raises the format, and then makes all the old assertions. A new marked test has the case that is left.
+- `LaterHistoryTest.andThoughTheDirectoryHasYetToListThatLeader` is unmarked, and otherwise unchanged. `RolledBackCatalogTest`'s set-up is parted into two methods, with the same steps.
+- `CopiesTest.aCopyOfFormat4ClaimsNothingBeforeItsForcedPromotion` was marked, and is deleted. Its mock node answered as the fixed one no longer does. `EndOfFormat4Test` asks real nodes about the same lane, with messages of format 4 and none later.
 
 ## Surges
 

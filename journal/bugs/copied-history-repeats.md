@@ -50,7 +50,10 @@ A second model tried to break this argument. **Its verdict is that it holds,** w
 | Hold named sends for a fixed time | The forgotten nodes may stay away for longer |
 | Drop the forgotten log's copy when it returns | Both receipts have been given, and groups may have had both copies |
 
-**The repeats are listed** when the histories meet (`RepeatAudit`). The leader of each lane that is sealed again searches for its messages, and its ancestors', in every other lane that has had their positions. It logs each ID that it finds, and health has a note with the count.
+**The repeats are listed** when the histories meet (`RepeatAudit`). The leader of each lane that is sealed again searches for its messages, and its ancestors', in every other lane that has had their positions. It logs each ID that it finds, and tells the controller the count.
+
+**Health is then degraded** until an operator runs `braid node dismiss`. The count is part of the metadata (`Repeats`), so it outlasts elections, restarts, and the messages and their topic. A dismissed lane is remembered, so a later leader's search raises it again only by finding more.
+No export is needed, since both copies are in the cluster. Format 5 has no place for the count: there each leader reports it once its own search has found it, until the messages expire or the format is raised.
 
 The stop that is possible is already made: a producer that has seen the lost lanes stops.
 
@@ -69,4 +72,4 @@ A send that went unanswered, was then redirected, and then fails, says "unknown"
 
 ## Test
 
-`CopiedHistoryTest`, with a marked test for the case that is left, and one that its repeats are listed. Without its fix, the redirected retry is stored twice on three seeds of four. No test has over 100,000 repeats, or a child in a log that has no copier.
+`CopiedHistoryTest`, with a marked test for the case that is left, one that its repeats are listed, and two of health. Without its fix, the redirected retry is stored twice on three seeds of four. No test has over 100,000 repeats, or a child in a log that has no copier.

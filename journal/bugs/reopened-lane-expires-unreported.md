@@ -34,7 +34,7 @@ From format 6, there is one rule for each case.
 
 ## Cost
 
-Each rollback leaves the record of each lane that it sealed again, and of each lane of copies, until the topic is deleted. `lane tree` shows them, with no messages. Each ancestor that a lane remembers takes 8 more bytes. Formats 4 and 5 [keep the bug](reopened-lane-expires-before-the-upgrade.md).
+Each rollback leaves the record of each lane that it sealed again, and of each lane of copies, until the topic is deleted. `lane tree` shows them, with no messages. Each ancestor that a lane remembers takes 8 more bytes. Formats 4 and 5 [keep part of the bug](reopened-lane-expires-before-the-upgrade.md).
 
 ## Test
 

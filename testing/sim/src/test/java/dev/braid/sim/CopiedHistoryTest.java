@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
 import dev.braid.knownbugs.KnownBug;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Refusal;
@@ -190,6 +192,50 @@ class CopiedHistoryTest {
     assertThat(cluster.nodes())
         .flatMap(it -> it.broker().report().notices())
         .anyMatch(it -> it.text().contains("of topic 'orders' are stored twice"));
+  }
+
+  @Test
+  void andHealthIsDegradedUntilTheyAreDismissed() {
+    thoseThatAreStoredTwiceAreListed();
+    cluster.admin().call(new Operation.DeleteTopic("orders"), Result.Done.class);
+    restartAll();
+
+    List<NodeReport.Notice> outlasting = noticesOfRepeats();
+    assertThat(outlasting).isNotEmpty().allMatch(NodeReport.Notice::isProblem);
+    dismiss(outlasting);
+    assertThat(noticesOfRepeats()).isEmpty();
+  }
+
+  @Test
+  void whichNoLaterSearchUndoes() {
+    thoseThatAreStoredTwiceAreListed();
+    assertThat(noticesOfRepeats()).allMatch(NodeReport.Notice::isProblem);
+
+    dismiss(noticesOfRepeats());
+    restartAll();
+
+    assertThat(noticesOfRepeats()).isEmpty();
+  }
+
+  private void restartAll() {
+    cluster.nodes().forEach(it -> it.machine().losePower());
+    cluster.nodes().forEach(SimNode::start);
+    world.runFor(15 * SECOND);
+  }
+
+  private List<NodeReport.Notice> noticesOfRepeats() {
+    return cluster.nodes().stream()
+        .filter(SimNode::isRunning)
+        .flatMap(it -> it.broker().report().notices().stream())
+        .filter(it -> it.text().contains("are stored twice"))
+        .toList();
+  }
+
+  private void dismiss(List<NodeReport.Notice> notices) {
+    notices.stream()
+        .map(it -> Address.parse(it.text().replaceAll(".*'braid node dismiss (.*)'", "$1")))
+        .distinct()
+        .forEach(it -> cluster.admin().call(new Operation.DismissFolder(it), Result.Done.class));
   }
 
   /** Whether the pause falls between the redirect and the retry depends on the seed. */

@@ -9,6 +9,7 @@ import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.model.TopicSettings;
@@ -25,6 +26,7 @@ import dev.braid.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -108,6 +110,10 @@ class LostLineageTest {
   /** Its child knows only its first end, so a bookmark must always be able to ask the lane. */
   @Test
   void aReopenedParentOutlastsItsMessagesAndItsSurvivingChild() {
+    outlastsItsDescendants(_ -> {});
+  }
+
+  private void outlastsItsDescendants(Consumer<LaneInfo> onceAllHasExpired) {
     LaneInfo lane = laneOfForgetfulLog();
     LaneInfo child = admin.move(lane.id(), rollback.intactLogs().getLast());
     stopTheOthers();
@@ -127,6 +133,7 @@ class LostLineageTest {
             TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofSeconds(1)));
     admin.call(new Operation.AlterTopic("orders", brief), Result.Done.class);
     cluster.world().runFor(Tuning.DEFAULT.producerWindowMillis() * 3 * MILLISECOND);
+    onceAllHasExpired.accept(lane);
 
     assertThat(admin.view().lanes()).as("the listed lanes").contains(lane);
     assertThat(admin.view().lanes()).doesNotContain(child, grandchild);
@@ -143,10 +150,30 @@ class LostLineageTest {
   }
 
   @Test
-  @KnownBug(value = "reopened-lane-expires-before-the-upgrade", failure = "the listed lanes")
-  void andInFormat5() {
+  void andInFormat5WhereHealthAsksForTheUpgrade() {
     takeSnapshotsIn(5);
-    aReopenedParentOutlastsItsMessagesAndItsSurvivingChild();
+    outlastsItsDescendants(
+        lane -> {
+          assertThat(admin.view().lanes()).as("the listed lanes").contains(lane);
+          assertThat(requestsToUpgrade()).isNotEmpty().allMatch(NodeReport.Notice::isProblem);
+          admin.call(new Operation.RaiseFormat(Format.CURRENT), Result.Done.class);
+          cluster.world().runFor(30 * SECOND);
+          assertThat(requestsToUpgrade()).isEmpty();
+        });
+  }
+
+  private List<NodeReport.Notice> requestsToUpgrade() {
+    return cluster.nodes().stream()
+        .flatMap(it -> it.broker().report().notices().stream())
+        .filter(it -> it.text().contains("a rollback reopened lane"))
+        .toList();
+  }
+
+  @Test
+  @KnownBug(value = "reopened-lane-expires-before-the-upgrade", failure = "stamp=0")
+  void aChildOfFormat5KnowsTheHistoryOfItsParentsLastMessage() {
+    takeSnapshotsIn(5);
+    aChildKnowsTheHistoryOfItsParentsLastMessage();
   }
 
   @Test

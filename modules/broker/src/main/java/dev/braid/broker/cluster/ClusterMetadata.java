@@ -231,6 +231,7 @@ public final class ClusterMetadata {
       case Change.GroupOverLimit report -> isNews(report.overtaken()) && isCurrent(report);
       case Change.FolderRefused it -> lastChanges.oldFolders().isNews(it);
       case Change.FolderSettled it -> lastChanges.oldFolders().isNews(it);
+      case Change.RepeatsFound it -> lastChanges.oldFolders().isNews(it);
       default -> false;
     };
   }
@@ -281,6 +282,7 @@ public final class ClusterMetadata {
           Change.LogsHeard _,
           Change.FolderRefused _,
           Change.FolderSettled _,
+          Change.RepeatsFound _,
           Change.GroupOverLimit _,
           Change.LanesSealed _,
           Change.LaneRetired _,

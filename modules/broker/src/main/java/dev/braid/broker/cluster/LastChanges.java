@@ -87,7 +87,8 @@ public final class LastChanges {
           Change.Arbitrated _,
           Change.LogsHeard _,
           Change.FolderRefused _,
-          Change.FolderSettled _ ->
+          Change.FolderSettled _,
+          Change.RepeatsFound _ ->
           false;
       case Change.NodeChanged(NodeStatus now) ->
           before.node(now.id()).filter(it -> it.draining() == now.draining()).isEmpty();

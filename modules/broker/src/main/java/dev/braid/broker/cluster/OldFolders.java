@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * Folders that may have the only copies of messages, or could come to. Nothing but an operator can
- * deal with them, so they are part of the metadata, and health names each until it is settled.
+ * deal with them, so they are part of the metadata, and health names each until it is settled. The
+ * same goes for {@link Repeats}.
  */
 public final class OldFolders {
   public static final int FORMAT = 6;
@@ -31,10 +32,11 @@ public final class OldFolders {
   /**
    * @param staying the voters that have yet to leave, of a controller that has begun to move
    */
-  public record Image(List<Folder> folders, List<Integer> staying) {}
+  public record Image(List<Folder> folders, List<Integer> staying, List<Repeats.Row> repeats) {}
 
   private final List<Folder> folders = new ArrayList<>();
   private final List<Integer> staying = new ArrayList<>();
+  private final Repeats repeats = new Repeats();
 
   /** Call it before the change is applied to that directory. */
   void note(Change change, ClusterMetadata before, long version) {
@@ -44,7 +46,13 @@ public final class OldFolders {
     switch (change) {
       case Change.FolderRefused it when isNews(it) ->
           add(new Folder(Kind.REFUSED, it.node(), it.address(), it.incarnation(), version));
-      case Change.FolderSettled it -> folders.removeIf(settledBy(it));
+      case Change.FolderSettled it -> {
+        folders.removeIf(settledBy(it));
+        if (it.incarnation() == Change.FolderSettled.ANY) {
+          repeats.dismiss(it.address());
+        }
+      }
+      case Change.RepeatsFound it -> repeats.add(it, before.lineage());
       case Change.LogLed led when led.log() == Ids.CONTROLLER_LOG && before.isNews(led) ->
           votersIn(before)
               .filter(id -> led.voters().stream().noneMatch(it -> it.node() == id))
@@ -97,7 +105,13 @@ public final class OldFolders {
   }
 
   public boolean isNews(Change.FolderSettled change) {
-    return folders.stream().anyMatch(settledBy(change));
+    return folders.stream().anyMatch(settledBy(change))
+        || (change.incarnation() == Change.FolderSettled.ANY
+            && repeats.areOpenAt(change.address()));
+  }
+
+  boolean isNews(Change.RepeatsFound change) {
+    return repeats.isNews(change);
   }
 
   /** A refused folder may have been moved aside, so another disk in its place settles nothing. */
@@ -118,10 +132,12 @@ public final class OldFolders {
   }
 
   public Stream<NodeReport.Notice> notices() {
-    return folders.stream()
-        .filter(it -> it.kind != Kind.LEFT_BEHIND)
-        .map(it -> new NodeReport.Notice(true, describe(it)))
-        .distinct();
+    return Stream.concat(
+        folders.stream()
+            .filter(it -> it.kind != Kind.LEFT_BEHIND)
+            .map(it -> new NodeReport.Notice(true, describe(it)))
+            .distinct(),
+        repeats.notices());
   }
 
   private static String describe(Folder folder) {
@@ -137,14 +153,15 @@ public final class OldFolders {
 
   /** None if it has nothing to say, as in earlier formats. */
   List<Image> image() {
-    return folders.isEmpty() && staying.isEmpty()
+    return folders.isEmpty() && staying.isEmpty() && repeats.image().isEmpty()
         ? List.of()
-        : List.of(new Image(List.copyOf(folders), List.copyOf(staying)));
+        : List.of(new Image(List.copyOf(folders), List.copyOf(staying), repeats.image()));
   }
 
   void restore(List<Image> images) {
     folders.clear();
     staying.clear();
+    repeats.restore(images.stream().flatMap(it -> it.repeats.stream()));
     for (Image image : images) {
       folders.addAll(image.folders);
       staying.addAll(image.staying);

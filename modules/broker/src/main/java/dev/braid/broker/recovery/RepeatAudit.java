@@ -1,10 +1,14 @@
 package dev.braid.broker.recovery;
 
+import dev.braid.broker.cluster.Change;
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.LogContext;
+import dev.braid.broker.cluster.OldFolders;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.Repeats;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Lanes;
+import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.MessageId;
@@ -145,8 +149,11 @@ public final class RepeatAudit {
   }
 
   private String nameOf(LaneInfo lane) {
-    String topic = node.metadata().topic(lane.topic()).map(TopicInfo::name).orElse("");
-    return "lane %d of topic '%s'".formatted(lane.id(), topic);
+    return "lane %d of topic '%s'".formatted(lane.id(), topicOf(lane));
+  }
+
+  private String topicOf(LaneInfo lane) {
+    return node.metadata().topic(lane.topic()).map(TopicInfo::name).orElse("");
   }
 
   private void read(ReadLane read, Consumer<Result> then) {
@@ -163,15 +170,25 @@ public final class RepeatAudit {
     calls.close();
   }
 
+  /** For the controller, which keeps health degraded until an operator has seen them. */
+  public Stream<Change> news() {
+    return node.format().get() < OldFolders.FORMAT ? Stream.empty() : unlisted().map(it -> it);
+  }
+
+  /** Those that the controller does not name yet. An earlier format has no place for them. */
   public Stream<NodeReport.Notice> notices() {
+    return unlisted()
+        .map(it -> Repeats.problem(it, "'braid cluster upgrade' if that is due, to dismiss them"));
+  }
+
+  private Stream<Change.RepeatsFound> unlisted() {
+    Address address = node.settings().self().address();
     return counts.keySet().stream()
         .flatMap(it -> lineage.lane(it).stream())
         .map(
             it ->
-                new NodeReport.Notice(
-                    false,
-                    ("after a rollback, %d messages of %s are stored twice, so groups may get them"
-                            + " twice. The log of node %d lists their IDs")
-                        .formatted(counts.get(it.id()), nameOf(it), node.id())));
+                new Change.RepeatsFound(
+                    it.id(), topicOf(it), counts.get(it.id()), node.id(), address))
+        .filter(node.metadata()::isNews);
   }
 }

@@ -306,7 +306,11 @@ final class Leader {
   }
 
   Stream<Change> news() {
-    return housekeeper.news();
+    return Stream.concat(housekeeper.news(), repeats.news());
+  }
+
+  Stream<NodeReport.Notice> notices() {
+    return Stream.concat(housekeeper.notices(), repeats.notices());
   }
 
   PeerMessage.Load load() {

@@ -14,6 +14,7 @@ import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Result;
@@ -164,6 +165,10 @@ public final class Housekeeper {
                 context.node().peers().send(from, times);
               }
             });
+  }
+
+  public Stream<NodeReport.Notice> notices() {
+    return retention.notices();
   }
 
   /** What this log knows that the metadata does not. */

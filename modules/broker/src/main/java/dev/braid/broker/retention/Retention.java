@@ -6,6 +6,7 @@ import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Run;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.storage.PageReader;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicSettings;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Drops the messages that every group has read and the topic no longer keeps, and then their lanes.
@@ -74,7 +76,27 @@ final class Retention {
     byTopic.forEach(
         (topic, lanes) ->
             catalog.topic(topic).ifPresent(info -> retain(info.settings(), lanes, now, kept)));
-    expiry.keep(kept);
+    if (canRetireDescendants()) {
+      expiry.keep(kept);
+    }
+  }
+
+  /** Those of a lane that is kept. An earlier format has no message that would tell them. */
+  private boolean canRetireDescendants() {
+    return context.node().format().get() >= Lane.RESEALED_FORMAT;
+  }
+
+  Stream<NodeReport.Notice> notices() {
+    String text =
+        "a rollback reopened lane %d. Its descendants cannot be retired in this format, and a node"
+            + " of the last release may hide its later messages from bookmarks. Upgrade every node,"
+            + " and run 'braid cluster upgrade'";
+    return canRetireDescendants()
+        ? Stream.empty()
+        : context.lanes().all().stream()
+            .filter(Lane::keepsParked)
+            .limit(1)
+            .map(it -> new NodeReport.Notice(true, text.formatted(it.id())));
   }
 
   private void retain(TopicSettings settings, List<Lane> lanes, long now, Set<Long> kept) {
@@ -98,18 +120,14 @@ final class Retention {
       boolean cleared = (due || expiry.isDoomed(lane)) && expiry.clearParents(lane);
       if (due && cleared && trimsUnderWay < TRIMS_PER_REVIEW) {
         trim(lane, mayDrop);
-      } else if (isResealed(lane) && mayRetire(lane, settings, now)) {
+      } else if (lane.keepsParked() && mayRetire(lane, settings, now)) {
+        // Its children may be of another history, so only its record tells a reader how it ended.
         kept.add(lane.id());
       } else if (mayRetire(lane, settings, now)) {
         context.mark("lane.retired");
         context.proposals().add(new Command.Retire(lane.id()));
       }
     }
-  }
-
-  /** Its children may be of another history, so only its record tells a reader how it ended. */
-  private boolean isResealed(Lane lane) {
-    return lane.keepsParked() && context.node().format().get() >= Lane.RESEALED_FORMAT;
   }
 
   /** Drops the oldest runs that pass a test. Only the disk may know which is the first to stay. */
