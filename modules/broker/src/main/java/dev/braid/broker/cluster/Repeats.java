@@ -50,8 +50,8 @@ public final class Repeats {
     return new NodeReport.Notice(
         true,
         ("after a rollback, %d messages of lane %d of topic '%s' are stored twice, so groups may"
-             + " get them twice. The log of node %d lists their IDs. See that none took effect"
-             + " twice, and then run %s")
+                + " get them twice. The log of node %d lists their IDs. See that none took effect"
+                + " twice, and then run %s")
             .formatted(found.count(), found.lane(), found.topic(), found.node(), command));
   }
 
