@@ -309,10 +309,6 @@ final class Leader {
     return Stream.concat(housekeeper.news(), repeats.news());
   }
 
-  Stream<NodeReport.Notice> notices() {
-    return Stream.concat(housekeeper.notices(), repeats.notices());
-  }
-
   PeerMessage.Load load() {
     return planner.load();
   }
@@ -332,7 +328,7 @@ final class Leader {
   }
 
   Stream<NodeReport.Notice> notices() {
-    return Stream.concat(repeats.notices(), intake.notices());
+    return Stream.of(housekeeper.notices(), repeats.notices(), intake.notices()).flatMap(it -> it);
   }
 
   Stream<NodeReport.OfLane> report() {
