@@ -115,7 +115,7 @@ final class CopiedLanes {
    */
   void beginHistory(Command.BeginHistory begin, int format) {
     begin.undated().forEach(id -> lanes.find(id).ifPresent(it -> date(it, lanes)));
-    if (format >= UndatedLanes.FORMAT && lanes.historyStamp == HistoryStamp.UNKNOWN) {
+    if (format >= Lane.DATED_FORMAT && lanes.historyStamp == HistoryStamp.UNKNOWN) {
       lanes.all().forEach(it -> date(it, lanes));
     }
   }

@@ -1,8 +1,8 @@
 package dev.braid.broker.replica;
 
 import dev.braid.broker.lane.Lane;
-import dev.braid.broker.lane.UndatedLanes;
 import dev.braid.broker.lead.LeaderContext;
+import dev.braid.broker.lead.UndatedLanes;
 import dev.braid.broker.storage.PageReader;
 import dev.braid.broker.storage.PageRequest;
 import dev.braid.broker.storage.ReadResult;

@@ -1,6 +1,8 @@
-package dev.braid.broker.lane;
+package dev.braid.broker.lead;
 
 import dev.braid.broker.cluster.ClusterMetadata;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.Lanes;
 import dev.braid.protocol.model.HistoryStamp;
 import java.util.List;
 import java.util.OptionalLong;
@@ -11,9 +13,6 @@ import java.util.OptionalLong;
  * of every later topic, and a lane's first stamped message is later too.
  */
 public final class UndatedLanes {
-  /** From this format on, a log dates those that have no such message. */
-  public static final int FORMAT = 6;
-
   private UndatedLanes() {}
 
   public static boolean include(Lane lane, ClusterMetadata metadata) {
@@ -26,10 +25,10 @@ public final class UndatedLanes {
     return lane.history().stream().mapToLong(HistoryStamp::offset).min();
   }
 
-  /** The open ones with no stamped message. */
-  public static List<Long> toDate(Lanes lanes, ClusterMetadata metadata, int format) {
+  /** The open ones with no stamped message, once the format lets their log date them. */
+  static List<Long> toDate(Lanes lanes, ClusterMetadata metadata, int format) {
     return lanes.all().stream()
-        .filter(it -> format >= FORMAT && !it.isSealed() && it.history().isEmpty())
+        .filter(it -> format >= Lane.DATED_FORMAT && !it.isSealed() && it.history().isEmpty())
         .filter(it -> include(it, metadata))
         .map(Lane::id)
         .toList();
