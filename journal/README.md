@@ -38,6 +38,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Eighteen brokers, each with its full load](eighteen-brokers.md): BBR, naps and ticks are not what makes the tail
 - [The loop works its own sockets](loop-sockets.md)
 - [One loop with helpers, or several loops](several-loops.md)
+- [Front loops](fronts.md) take a loaded node's clients' sockets
 - [A boundary between a log and its node](log-boundary.md)
 - [What limits `bulk`](bulk-limits.md)
 - [Cheaper syncs: filler ahead of small entries](cheaper-syncs.md)

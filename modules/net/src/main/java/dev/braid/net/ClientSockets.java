@@ -1,9 +1,5 @@
 package dev.braid.net;
 
-/** What the connections of a node's clients share: its loop's time, its threads and its memory. */
+/** What the clients' sockets on one of a node's loops share: its time, and the node's memory. */
 record ClientSockets(
-    PrincipalQueues<NettyConnection> reads,
-    ReadAhead readAhead,
-    ClientWrites writes,
-    IoThreads ioThreads,
-    SlowClients slowClients) {}
+    PrincipalQueues<ClientTurn> reads, ClientWrites writes, SlowClients slowClients) {}

@@ -12,20 +12,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The threads to which a node's loop gives batches of system calls, with their TLS. Waking one
- * costs as much as a few calls, so a loop with time to spare keeps all but the largest batches. See
+ * The threads to which a node's loop gives batches of writes, with their TLS. Waking one costs as
+ * much as a few calls, so a loop with time to spare keeps all but the largest batches. See
  * journal/several-loops.md.
  */
 final class IoThreads {
-  /** One socket's read or write. */
-  interface Job {
-    /** On any thread, with that thread's buffers. */
-    void run(SocketStream.Buffers buffers);
-
-    /** On the loop, afterwards. */
-    void finish();
-  }
-
   /** Either takes about ten times as long to write as a thread does to wake. */
   private static final int FEW_SOCKETS = 32;
 
@@ -35,7 +26,7 @@ final class IoThreads {
   private static final int LOADED_DIVISOR = 4;
 
   /** A batch is cut here, or once its bytes are not few, so that the threads share a large turn. */
-  static final int BATCH_SOCKETS = 48;
+  private static final int BATCH_SOCKETS = 48;
 
   /** More batches than the answers to an entry fill. So none waits for ever. */
   private static final int MOST_OVERTAKEN = 32;
@@ -43,7 +34,7 @@ final class IoThreads {
   private final ExecutorService threads;
   private final ThreadLocal<SocketStream.Buffers> buffers;
   private final Consumer<Throwable> onFailure;
-  private final Queue<List<Job>> done = new ConcurrentLinkedQueue<>();
+  private final Queue<List<Write>> done = new ConcurrentLinkedQueue<>();
   private final Runnable finishDone = this::finishDone;
   private int unfinishedBatches;
   private long batches;
@@ -89,7 +80,7 @@ final class IoThreads {
   private void write(Queue<NettyConnection> waiting, NettyLoop loop, int divisor, boolean urgent) {
     boolean areMany = waiting.size() > FEW_SOCKETS / divisor;
     while (!waiting.isEmpty()) {
-      List<Job> batch = new ArrayList<>(Math.min(waiting.size(), BATCH_SOCKETS));
+      List<Write> batch = new ArrayList<>(Math.min(waiting.size(), BATCH_SOCKETS));
       long bytes = 0;
       while (!waiting.isEmpty() && batch.size() < BATCH_SOCKETS && bytes <= FEW_BYTES) {
         Write write = waiting.remove().beginWrite();
@@ -107,7 +98,7 @@ final class IoThreads {
   }
 
   /** An urgent batch overtakes others that are waiting. */
-  void submit(List<Job> batch, NettyLoop loop, boolean urgent) {
+  private void submit(List<Write> batch, NettyLoop loop, boolean urgent) {
     if (threads.isShutdown()) {
       runHere(batch, loop);
     } else {
@@ -116,18 +107,18 @@ final class IoThreads {
     }
   }
 
-  private static void runHere(List<Job> batch, NettyLoop loop) {
-    for (Job job : batch) {
-      job.run(loop.sockets.buffers);
-      job.finish();
+  private static void runHere(List<Write> batch, NettyLoop loop) {
+    for (Write write : batch) {
+      write.run(loop.sockets.buffers);
+      write.finish();
     }
   }
 
   /** Whether a thread still has a batch, after those that are done have been finished. */
   boolean finishDone() {
-    for (List<Job> batch; (batch = done.poll()) != null; unfinishedBatches--) {
-      for (Job job : batch) {
-        job.finish();
+    for (List<Write> batch; (batch = done.poll()) != null; unfinishedBatches--) {
+      for (Write write : batch) {
+        write.finish();
       }
     }
     return unfinishedBatches > 0;
@@ -138,12 +129,12 @@ final class IoThreads {
   }
 
   private final class Batch implements Runnable, Comparable<Batch> {
-    private final List<Job> jobs;
+    private final List<Write> writes;
     private final NettyLoop loop;
     private final long place;
 
-    Batch(List<Job> jobs, NettyLoop loop, long place) {
-      this.jobs = jobs;
+    Batch(List<Write> writes, NettyLoop loop, long place) {
+      this.writes = writes;
       this.loop = loop;
       this.place = place;
     }
@@ -157,13 +148,13 @@ final class IoThreads {
     public void run() {
       try {
         SocketStream.Buffers own = buffers.get();
-        for (Job job : jobs) {
-          job.run(own);
+        for (Write write : writes) {
+          write.run(own);
         }
       } catch (Throwable failure) {
         onFailure.accept(failure);
       }
-      done.add(jobs);
+      done.add(writes);
       loop.later(finishDone);
     }
   }

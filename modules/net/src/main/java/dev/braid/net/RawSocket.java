@@ -90,16 +90,6 @@ abstract class RawSocket implements IoHandle {
     return count > 0 || (count == 0 && !hungUp);
   }
 
-  /** Another thread will {@link #receive}. Bytes that arrive meanwhile make it readable again. */
-  final void beginRead() {
-    readable = false;
-  }
-
-  final void finishRead(boolean filledItsBuffer) {
-    readable |= filledItsBuffer;
-    onInterestChanged();
-  }
-
   /** As {@link #send}. If anything is left, it is not writable until the kernel has room. */
   final void write(ByteBuffer from) throws IOException {
     send(from);
@@ -109,10 +99,15 @@ abstract class RawSocket implements IoHandle {
     }
   }
 
-  final void release() {
+  final void unregister() {
     if (registration != null) {
       registration.cancel();
+      registration = null;
     }
+  }
+
+  final void release() {
+    unregister();
     try {
       closeFile();
     } catch (IOException broken) {
@@ -143,7 +138,7 @@ abstract class RawSocket implements IoHandle {
 
   abstract void onInterestChanged();
 
-  /** On any thread. Returns how many bytes it has read, or -1 at the end. */
+  /** Returns how many bytes it has read, or -1 at the end. */
   abstract int receive(ByteBuffer into) throws IOException;
 
   /** On any thread. Leaves in the buffer what the kernel does not take. */

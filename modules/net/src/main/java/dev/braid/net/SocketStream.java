@@ -22,7 +22,6 @@ import javax.net.ssl.SSLException;
  *
  * <p>Its loop owns it. But from {@link #beginWrite} to {@link #finishWrite}, the backlog and the
  * making of TLS records belong to whichever thread calls {@link #write}, and the socket stays open.
- * So does all that is being read, from {@link #beginReadAhead} to {@link #finishReadAhead}.
  */
 final class SocketStream {
   private static final int READ_BYTES = 64 << 10;
@@ -57,7 +56,6 @@ final class SocketStream {
   private byte[] undecrypted;
 
   private boolean mayDecryptMore;
-  private int lastReadBytes;
 
   /** What the kernel has yet to take, off the heap and encrypted; or null. */
   private ArrayDeque<ByteBuf> backlog;
@@ -65,8 +63,6 @@ final class SocketStream {
   private long backlogBytes;
   private boolean isBroken;
   private boolean isWriting;
-  private boolean isReadingAhead;
-  private boolean hasFilledBuffer;
   private boolean isClosed;
 
   /** Why nothing more can be read from the socket, or null. */
@@ -91,6 +87,11 @@ final class SocketStream {
     socket.register(loop.thread, events);
   }
 
+  /** It stays open, and may be registered with another loop. */
+  void unregister() {
+    socket.unregister();
+  }
+
   boolean isReadable() {
     return unused != null || (end == null && (mayDecryptMore || socket.isReadable()));
   }
@@ -112,60 +113,17 @@ final class SocketStream {
       unused = null;
       return bytes;
     }
-    return read(buffers, READ_BYTES);
-  }
-
-  private ByteBuffer read(Buffers through, int most) {
-    ByteBuffer clear = through.clear.clear();
+    ByteBuffer clear = buffers.clear.clear();
     try {
       if (!(engine == null
-          ? receive(clear.limit(most))
-          : readAndDecrypt(through.encrypted.clear().limit(most), clear))) {
+          ? socket.read(clear.limit(READ_BYTES))
+          : readAndDecrypt(buffers.encrypted.clear().limit(READ_BYTES), clear))) {
         end = CLOSED;
       }
     } catch (IOException broken) {
       end = broken;
     }
-    lastReadBytes = clear.position();
     return clear.flip();
-  }
-
-  /** False at the end of the stream. */
-  private boolean receive(ByteBuffer into) throws IOException {
-    if (!isReadingAhead) {
-      return socket.read(into);
-    }
-    int count = socket.receive(into);
-    hasFilledBuffer = !into.hasRemaining();
-    return count >= 0;
-  }
-
-  /** Whether its last read was below a size, and all that it has to read is in the kernel. */
-  boolean mayReadAhead(int most) {
-    return lastReadBytes < most
-        && unused == null
-        && undecrypted == null
-        && !mayDecryptMore
-        && !isHungUp();
-  }
-
-  void beginReadAhead() {
-    isReadingAhead = true;
-    socket.beginRead();
-  }
-
-  /** Reads at most so many bytes, and keeps them for the next {@link #read()}. */
-  void readAhead(Buffers through, int most) {
-    unread(read(through, most));
-  }
-
-  void finishReadAhead() {
-    isReadingAhead = false;
-    if (isClosed) {
-      close();
-    } else {
-      socket.finishRead(hasFilledBuffer);
-    }
   }
 
   /** Keeps what is left of a read, for the next. */
@@ -181,7 +139,7 @@ final class SocketStream {
     if (undecrypted != null) {
       encrypted.put(undecrypted);
     }
-    boolean isOpen = mayDecryptMore || receive(encrypted);
+    boolean isOpen = mayDecryptMore || socket.read(encrypted);
     mayDecryptMore = false;
     encrypted.flip();
     for (boolean moved = true; moved && encrypted.hasRemaining(); ) {
@@ -206,7 +164,7 @@ final class SocketStream {
       return true;
     } else if (engine.getHandshakeStatus() != HandshakeStatus.NEED_WRAP) {
       return false;
-    } else if (isReadingAhead || isWriting) {
+    } else if (isWriting) {
       mayDecryptMore = true; // It asks again in a later turn.
       return false;
     }
@@ -359,7 +317,7 @@ final class SocketStream {
    */
   void close() {
     isClosed = true;
-    if (isWriting || isReadingAhead) {
+    if (isWriting) {
       return;
     }
     try {

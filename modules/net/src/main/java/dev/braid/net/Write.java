@@ -6,7 +6,7 @@ import java.util.List;
 import javax.net.ssl.SSLException;
 
 /** The frames that wait on one connection. However many there are, they take one system call. */
-final class Write implements IoThreads.Job {
+final class Write {
   private final NettyConnection connection;
   private final List<ByteWriter> frames = new ArrayList<>(2);
   private long bytes;
@@ -20,7 +20,12 @@ final class Write implements IoThreads.Job {
   /** Returns the bytes that this adds. */
   int add(ByteWriter frame) {
     frames.add(frame);
-    bytes += Integer.BYTES + frame.size();
+    bytes += bytesOf(frame);
+    return bytesOf(frame);
+  }
+
+  /** With its length. */
+  static int bytesOf(ByteWriter frame) {
     return Integer.BYTES + frame.size();
   }
 
@@ -35,8 +40,8 @@ final class Write implements IoThreads.Job {
     return this;
   }
 
-  @Override
-  public void run(SocketStream.Buffers buffers) {
+  /** On any thread, with that thread's buffers. */
+  void run(SocketStream.Buffers buffers) {
     try {
       stream.write(frames, buffers);
     } catch (SSLException | RuntimeException | OutOfMemoryError thrown) {
@@ -45,9 +50,8 @@ final class Write implements IoThreads.Job {
     frames.clear();
   }
 
-  /** A failure closes the connection, so that no later frame follows the gap. */
-  @Override
-  public void finish() {
+  /** On the loop. A failure closes the connection, so that no later frame follows the gap. */
+  void finish() {
     stream.finishWrite();
     connection.onWritten(bytes, failure);
   }

@@ -280,8 +280,8 @@ class TlsNetworkTest {
   }
 
   /**
-   * Other threads read for a loaded loop, while frames come in halves, keys change, and either end
-   * closes. New sockets are given the numbers of those.
+   * Fronts read for a loaded loop, while frames come in halves, keys change, and either end closes.
+   * New sockets are given the numbers of those.
    */
   @ParameterizedTest(name = "with TLS: {0}")
   @ValueSource(booleans = {true, false})
@@ -344,8 +344,8 @@ class TlsNetworkTest {
         }
       }
       assertThat(Thread.getAllStackTraces().keySet())
-          .as("an I/O thread, though there was little to write")
-          .anyMatch(it -> it.getName().startsWith("braid-io") && !before.contains(it));
+          .as("a front")
+          .anyMatch(it -> it.getName().startsWith("braid-front") && !before.contains(it));
     }
   }
 
@@ -367,7 +367,6 @@ class TlsNetworkTest {
     socket.getOutputStream().write(bytes, bytes.length / 2, bytes.length - bytes.length / 2);
   }
 
-  /** Now and then it is more than is read ahead at once. */
   private static byte[] smallFrame(int number) {
     byte[] frame = new byte[number % 13 == 0 ? 12_000 : 8 + number % 300];
     new Random(number).nextBytes(frame);

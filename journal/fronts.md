@@ -1,0 +1,51 @@
+# Front loops
+
+**The problem.** Sockets and TLS are over half of what a thin message costs, and a node is one thread. [Its helpers](several-loops.md) made the system calls, but the loop still polled every socket, prepared and finished each job, and touched each connection four times for a send and its answer.
+With TLS it was 70% busy at 45,000 messages a second, where a broker of the harder target needs 83,000.
+
+**Decision.** While the node's loop is over half busy, clients' sockets move to other loops, which poll, decrypt, cut frames, encrypt and write. The node's loop takes and gives whole frames. Reading ahead by helpers is gone.
+
+## The design
+
+- **A socket moves whole,** as the node's loop comes to read it: its TLS engine, its half-read frame and its backlog. The same `NettyConnection` then runs on the front, so there is one way to work a socket. The broker holds an `AcceptedConnection`, which stays.
+- **Only after its second frame.** A peer has been expedited by then, so commits cross no further thread. One that is expedited later is called back.
+- **Messages, and no locks.** Each way has one `Mailbox`, with a batch a turn. Three things are shared: a connection's count of drained bytes, the totals of slow clients, and the scale of the limits.
+- **Fairness twice.** A front shares its time among principals, and the node's loop shares its own, each by the old deficit round robin. Frames wait by connection, and not by principal, since a tunnel or a relay changes its principal in mid-stream.
+- **Credit before reading.** A principal may have 256 KiB waiting from each front, with 64 bytes added for each frame. Past 1 MiB on a front, only a principal with nothing waiting is read, and past its part of 32 MiB nobody is. The rest stays in the kernel.
+  The node's loop handles a principal's deferred work before its frames, so that work still holds its sockets back.
+- **One bound on slow clients.** With a share for each loop, a quiet node would have had a fifth of its room. So the totals are atomic, each loop publishes when its stalest client last moved, and the loop that has the stalest is woken to cut it off. Past nine eighths of the bound, a loop cuts its own without waiting.
+- **A hang-up waits for the node,** which closes the socket behind its replies to the last frames.
+- **A late front is the node's lateness.** The node asks each front every 20 ms how long its sockets have waited, and an unanswered question counts too. Otherwise a starved front would cost workers their leases.
+- **To take a socket back,** the node holds its orders, asks for it, and carries them out once it has come. It reads nothing more from it until the inbox is empty.
+
+## How many
+
+`io-threads` is the most: half the cores, up to four. One is used for each 10,000 reads a second, or for each 0.4 of a core that the fronts take. A front with over nine eighths of its share of sockets gives some back, and they move on.
+All come back when the loads of the node's loop and its fronts add up to under a half, over about a second.
+
+| option | result |
+| --- | --- |
+| Fronts always own the sockets, as the prototype's did | Not built. Every send and answer would wake one more thread, however idle the node |
+| All four fronts whenever the loop is loaded | Built first. On a crowded machine a node looked loaded at 5,000 a second, and took 264 µs a message against the old 212. Each front had too few packets to nap, so it probably woke for every one |
+| **As many as the load needs** | Kept |
+
+## What it gains by itself
+
+4,000 producers with TLS send to one leader of three nodes, with data in memory. All share eight cores of a shared machine. One run of each; CPU is all three nodes', in µs a message.
+
+| thousands a second | the loops: before, after | in all | median delivery, ms |
+| ---: | --- | --- | --- |
+| 2 | 241, 231 | 393, 381 | 4, 4 |
+| 15 | 38, 34 | 62, 56 | 8, 8 |
+| 45 | 23, 15 | 51, 40 | 38, 12 |
+
+## What later steps can build on
+
+- **A loop for each replica.** Frames reach the node as events that name their connection, and replies leave as orders. A log's loop can have its own mailbox to each front, once a connection's replies need no order between logs.
+- **Reading a surge last.** Credit and turns both go by a queue's name, and a queue can be closed. A surge's connections can be charged to a queue of their own, or be given a front of lower priority.
+
+## What is left
+
+- Sockets are dealt by count. A few very busy ones may share a front, and its large writes delay its other sockets. Writing is charged to no principal, as before.
+- A front's own code first runs when the node is first loaded. The rehearsal has no real sockets.
+- The simulator has no fronts. `FrontsTest` moves sockets to and fro in mid-frame, and the real-process tests were run once on [a build that moves them all the time](trials/fronts/always-moving.patch).
