@@ -39,6 +39,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The loop works its own sockets](loop-sockets.md)
 - [One loop with helpers, or several loops](several-loops.md)
 - [Front loops](fronts.md) take a loaded node's clients' sockets
+- [Crowds, and a node that is full](crowds.md)
 - [A boundary between a log and its node](log-boundary.md)
 - [What limits `bulk`](bulk-limits.md)
 - [Cheaper syncs: filler ahead of small entries](cheaper-syncs.md)

@@ -17,10 +17,10 @@ final class Dial {
   /** How long TCP took to connect for a handshake. Negative until it has. */
   volatile long connectNanos = -1;
 
-  /** Run at the first frame, or at a close before that. Null afterwards, and without TLS. */
+  /** Run at the first frame, or at a close before that. Null afterwards. */
   Runnable onSettled;
 
-  /** Null unless a handshake of TLS is still to end. */
+  /** Null unless it awaits its turn to be dialled, or the end of a handshake of TLS. */
   private CompletableFuture<Boolean> handshake;
 
   CompletableFuture<Boolean> beginHandshake() {

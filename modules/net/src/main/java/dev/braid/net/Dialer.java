@@ -75,17 +75,39 @@ final class Dialer implements Network {
   }
 
   private void dial(Address address, List<InetAddress> found, NettyConnection connection) {
+    HandshakeLimiter limiter =
+        limiters.computeIfAbsent(address, unused -> new HandshakeLimiter(loop::later));
     if (tls.isPresent()) {
       Dial dial = connection.dial;
       long began = loop.nanos();
       dial.isCostly = true;
       dial.onSettled = () -> turns.onSettled(address, dial.connectNanos, loop.nanos() - began);
       CompletableFuture<Boolean> shaken = connection.awaitHandshake();
-      limiters
-          .computeIfAbsent(address, unused -> new HandshakeLimiter(loop::later))
-          .enter(() -> onThread(() -> dialTls(address, found, connection, shaken)), shaken);
+      limiter.enter(() -> onThread(() -> dialTls(address, found, connection, shaken)), shaken);
       return;
     }
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    connection.dial.onSettled = () -> over.complete(null);
+    if (limiter.isFull()) {
+      // While it waits, a close ends it.
+      connection.awaitHandshake().thenAccept(begun -> settleUnless(begun, connection));
+    }
+    limiter.enter(() -> dialPlain(address, found, connection, over), over);
+  }
+
+  private static void settleUnless(boolean begun, NettyConnection connection) {
+    if (!begun) {
+      connection.dial.settle();
+    }
+  }
+
+  /** It keeps its turn until its hello can leave: a node soon turns a silent socket away. */
+  private void dialPlain(
+      Address address,
+      List<InetAddress> found,
+      NettyConnection connection,
+      CompletableFuture<Void> over) {
+    connection.dial.endHandshake(true);
     open(
         address,
         found,
@@ -93,7 +115,12 @@ final class Dialer implements Network {
         socket -> {
           UNREACHABLE.onReached(address);
           SocketAddress to = socket.remoteAddress();
-          Takeover.start(socket, stream -> connection.attach(stream, to, null));
+          Takeover.start(
+              socket,
+              stream -> {
+                connection.attach(stream, to, null);
+                over.complete(null);
+              });
         });
   }
 

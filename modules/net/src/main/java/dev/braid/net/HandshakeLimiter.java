@@ -5,8 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Lets one loop's handshakes with one node begin a few at a time. Thousands at once would share the
- * processor until all had timed out, and then all begin again.
+ * Lets one loop's dials of one node, with their handshakes, begin a few at a time. Thousands at
+ * once would share the processor until all had timed out, and then all begin again.
  *
  * <p>The newest goes first. The oldest is about to be given up on, which costs nothing only so long
  * as it has not begun.
@@ -41,8 +41,12 @@ final class HandshakeLimiter {
     admit();
   }
 
+  boolean isFull() {
+    return begun >= HANDSHAKES;
+  }
+
   private void admit() {
-    if (begun < HANDSHAKES && !waiting.isEmpty()) {
+    if (!isFull() && !waiting.isEmpty()) {
       begun++;
       waiting.pollLastEntry().getValue().run();
     }
