@@ -7,6 +7,7 @@ tests:
       - {series: 'up{job="braid", instance="a"}', values: 1x90}
       - {series: 'braid_cluster_nodes{job="braid", state="down"}', values: 0x60 1x30}
       - {series: 'braid_ready{job="braid"}', values: 1x60 0x30}
+      - {series: 'braid_over_limit_connections_total{job="braid"}', values: 7x60 7+50x30}
       - {series: 'braid_certificate_renewal_due{job="braid"}', values: 0x60 1x30}
       - {series: 'braid_certificate_remaining_seconds{job="braid"}', values: 4800-60x90}
       - {series: 'braid_certificate_refused{job="braid"}', values: 0x60 1x30}
@@ -50,6 +51,7 @@ tests:
           - {value: 1, labels: '{alertname="BraidNodeDown"}'}
           - {value: 1, labels: '{alertname="BraidNodeListedAsDown"}'}
           - {value: 1, labels: '{alertname="BraidNodeNotReady"}'}
+          - {value: 1, labels: '{alertname="BraidConnectionsExhausted"}'}
           - {value: 1, labels: '{alertname="BraidCertificateExpiring"}'}
           - {value: 1, labels: '{alertname="BraidCertificateExpired"}'}
           - {value: 1, labels: '{alertname="BraidCertificateRefused"}'}

@@ -26,6 +26,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} has not joined, or has not caught up."}
 
+      - alert: BraidConnectionsExhausted
+        expr: increase(braid_over_limit_connections_total[2m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses clients: it has all the connections that it may."}
+
       - alert: BraidCertificateExpiring
         expr: braid_certificate_renewal_due == 1
         labels: {severity: warning}

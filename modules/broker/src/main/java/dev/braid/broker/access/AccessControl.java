@@ -3,12 +3,15 @@ package dev.braid.broker.access;
 import dev.braid.broker.cluster.ClusterMetadata;
 import dev.braid.broker.cluster.NameRules;
 import dev.braid.broker.cluster.NodeContext;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
+import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Holds a node's rules, and shares its connections and its time among principals. */
 public final class AccessControl {
@@ -17,6 +20,12 @@ public final class AccessControl {
    * it can never take the last.
    */
   private static final int SEATS_PER_FREE_SEAT = 8;
+
+  /** Beyond the others, so that a full node still answers its operators. */
+  private static final int SPARE_SEATS = 16;
+
+  /** A node says that it is full for so long after it has refused a connection. */
+  private static final long FULL_NOTICE_NANOS = 30 * Clock.SECOND;
 
   private static final int CALL_POINTS_PER_SECOND = 10_000;
   private static final int REQUEST_POINTS_PER_SECOND = 500_000;
@@ -47,6 +56,7 @@ public final class AccessControl {
   private Rules rules;
   private int seats = Integer.MAX_VALUE;
   private int seatsTaken;
+  private long fullUntil = Long.MIN_VALUE;
 
   public AccessControl(NodeContext node) {
     this.node = node;
@@ -88,6 +98,27 @@ public final class AccessControl {
     audit.onRefused(principal, from, new Problem(Problem.Code.DENIED, why));
   }
 
+  /** Whether producers, workers and copiers make this call, and not only operators. */
+  public static boolean isRoutine(Operation operation) {
+    return operation instanceof Operation.FetchMap
+        || operation instanceof Operation.IdentifyProducer
+        || operation instanceof Operation.WriteStandby
+        || operation instanceof Operation.DescribeCopy
+        || operation instanceof Operation.OnPartitions
+        || operation instanceof Operation.EnsureGroup;
+  }
+
+  /** Not a problem, or it would hold up the rolling restart that raises the limit. */
+  public Stream<NodeReport.Notice> notices() {
+    if (nanos() >= fullUntil) {
+      return Stream.empty();
+    }
+    String text =
+        "node %d refuses clients, who have %d of its %d connections: raise its limit on open files, or max-connections"
+            .formatted(nodeId(), Math.min(seatsTaken, seats), seats);
+    return Stream.of(new NodeReport.Notice(false, text));
+  }
+
   int nodeId() {
     return node.id();
   }
@@ -106,13 +137,36 @@ public final class AccessControl {
 
   Optional<Share> seat(String principal) {
     Share share = shares.computeIfAbsent(principal, _ -> new Share());
-    if (nanos() < share.barredUntil
-        || share.seats >= (long) SEATS_PER_FREE_SEAT * (seats - seatsTaken)) {
+    if (nanos() < share.barredUntil) {
+      return Optional.empty();
+    } else if (share.seats >= (long) SEATS_PER_FREE_SEAT * (seats - seatsTaken)) {
+      onFull();
       return Optional.empty();
     }
     share.seats++;
     seatsTaken++;
     return Optional.of(share);
+  }
+
+  /** For a principal that has just been refused a {@link #seat}. */
+  Optional<Share> seatOperator(String principal) {
+    Share share = shares.get(principal);
+    if (nanos() < share.barredUntil || !seatOperator()) {
+      return Optional.empty();
+    }
+    share.seats++;
+    return Optional.of(share);
+  }
+
+  boolean seatOperator() {
+    boolean hasSeat = seatsTaken - SPARE_SEATS < seats;
+    seatsTaken += hasSeat ? 1 : 0;
+    return hasSeat;
+  }
+
+  private void onFull() {
+    node.marks().hit("access.no_seat");
+    fullUntil = nanos() + FULL_NOTICE_NANOS;
   }
 
   void unseat(Share share) {
@@ -122,6 +176,7 @@ public final class AccessControl {
 
   boolean seatAnyone() {
     if (seatsTaken >= seats) {
+      onFull();
       return false;
     }
     seatsTaken++;

@@ -16,6 +16,16 @@ public interface Authorizer {
     return Optional.empty();
   }
 
+  /** Whether its hello lacked only a seat, and may be an operator's. */
+  default boolean mayTakeSpareSeat() {
+    return false;
+  }
+
+  /** One of those that are kept for operators. False if there is none left. */
+  default boolean takeSpareSeat() {
+    return false;
+  }
+
   /** Why this request may not be carried out, if it may not. */
   default Optional<Problem> check(Request request) {
     return Optional.empty();

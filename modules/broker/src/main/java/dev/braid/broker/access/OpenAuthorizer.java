@@ -27,6 +27,17 @@ final class OpenAuthorizer implements Authorizer {
     return hello.node() == Ids.NO_NODE ? takeSeat() : Optional.empty();
   }
 
+  @Override
+  public boolean mayTakeSpareSeat() {
+    return true;
+  }
+
+  @Override
+  public boolean takeSpareSeat() {
+    seats = access.seatOperator() ? 1 : 0;
+    return seats == 1;
+  }
+
   /** A tunnel takes a second socket. */
   @Override
   public Optional<Problem> check(Request request) {

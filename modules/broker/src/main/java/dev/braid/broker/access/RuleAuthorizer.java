@@ -102,6 +102,17 @@ final class RuleAuthorizer implements Authorizer {
   }
 
   @Override
+  public boolean mayTakeSpareSeat() {
+    return allowance != null && rules.allows(principal, Action.OBSERVE, Rules.ALL);
+  }
+
+  @Override
+  public boolean takeSpareSeat() {
+    share = access.seatOperator(principal).orElse(null);
+    return share != null;
+  }
+
+  @Override
   public Optional<Problem> check(Request sent) {
     overQuota = false;
     Request request = sent instanceof Request.Relay relay ? unwrap(relay) : sent;
@@ -299,13 +310,7 @@ final class RuleAuthorizer implements Authorizer {
   }
 
   private Optional<Problem> judgeCall(Operation operation) {
-    boolean cheap =
-        operation instanceof Operation.FetchMap
-            || operation instanceof Operation.IdentifyProducer
-            || operation instanceof Operation.WriteStandby
-            || operation instanceof Operation.DescribeCopy
-            || operation instanceof Operation.EnsureGroup;
-    int points = cheap ? CHEAP_CALL_POINTS : DEAR_CALL_POINTS;
+    int points = AccessControl.isRoutine(operation) ? CHEAP_CALL_POINTS : DEAR_CALL_POINTS;
     boolean isFree = operation instanceof Operation.OnPartitions; // As a worker's requests are.
     if (!connection.isWritable() || !(isFree || share.calls.spend(points, access.nanos()))) {
       return defer(principal + " is making too many calls");

@@ -9,6 +9,7 @@ import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.codec.Tag;
 import dev.braid.protocol.model.Ids;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -18,8 +19,15 @@ import java.util.Optional;
 final class Handshake implements Session.Stage {
   private static final int OLDEST_VERSION = Format.FIRST_ROLLING + Format.VERSION_OFFSET;
 
+  /** How long a hello that has no seat waits for a request, which shows whose it is. */
+  private static final long FIRST_REQUEST_NANOS = 50 * Clock.MILLISECOND;
+
   private final Session session;
   private final NodeContext node;
+
+  // Null unless it is such a hello's, and is waiting.
+  private Request.Hello unseated;
+  private Problem noSeat;
 
   Handshake(Session session) {
     this.session = session;
@@ -29,6 +37,11 @@ final class Handshake implements Session.Stage {
   /** The version is read by itself, since an earlier version's hello may have other fields. */
   @Override
   public void onFrame(byte[] frame) {
+    if (unseated != null) {
+      takeSpareSeatIf(Session.isOperators(Request.CODEC.decode(frame)));
+      session.onFrame(frame);
+      return;
+    }
     ByteReader in = new ByteReader(frame);
     if (in.int8() != Request.Hello.class.getAnnotation(Tag.class).value()) {
       throw new MalformedException("a connection must begin with a hello");
@@ -44,10 +57,32 @@ final class Handshake implements Session.Stage {
     FrameCounts.hello(node.marks(), hello);
     Optional<Problem> unwelcome =
         session.authorizer.greet(hello, session.connection.certifiedName());
-    if (unwelcome.isPresent()) {
+    if (unwelcome.isEmpty()) {
+      welcome(hello);
+    } else if (session.authorizer.mayTakeSpareSeat()) {
+      unseated = hello;
+      noSeat = unwelcome.get();
+      // A command of a later format awaits the welcome, and so does all that comes by TLS.
+      node.loop().schedule(FIRST_REQUEST_NANOS, () -> takeSpareSeatIf(true));
+    } else {
       session.end(unwelcome.get().code(), unwelcome.get().message());
-      return;
     }
+  }
+
+  private void takeSpareSeatIf(boolean mayBeAnOperator) {
+    Request.Hello hello = unseated;
+    unseated = null;
+    if (hello == null || !session.isOpen()) {
+      return;
+    } else if (mayBeAnOperator && session.authorizer.takeSpareSeat()) {
+      session.onSpareSeat(noSeat);
+      welcome(hello);
+    } else {
+      session.end(noSeat.code(), noSeat.message());
+    }
+  }
+
+  private void welcome(Request.Hello hello) {
     Fence fence = node.peers().fence();
     long theirClusterId = hello.clusterId();
     // A client is checked only here, so it cannot wait for this node to learn its own cluster.

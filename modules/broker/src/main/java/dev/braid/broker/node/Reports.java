@@ -1,5 +1,6 @@
 package dev.braid.broker.node;
 
+import dev.braid.broker.access.AccessControl;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.controller.Controller;
 import dev.braid.broker.replica.LogReport;
@@ -15,12 +16,14 @@ import java.util.stream.Stream;
 final class Reports {
   private final NodeContext node;
   private final NodeParts parts;
+  private final AccessControl access;
   List<NodeReport.Notice> credentialNotices = List.of();
   String release = "";
 
-  Reports(NodeContext node, NodeParts parts) {
+  Reports(NodeContext node, NodeParts parts, AccessControl access) {
     this.node = node;
     this.parts = parts;
+    this.access = access;
   }
 
   void make(Consumer<NodeReport> done) {
@@ -49,6 +52,7 @@ final class Reports {
                 parts.folder.probe.notices(),
                 controller.stream().flatMap(Controller::notices),
                 credentialNotices.stream(),
+                access.notices(),
                 parts.state.notices())
             .flatMap(it -> it)
             .toList(),

@@ -56,6 +56,7 @@ final class Counters {
     name("log.elected", "elections", "Elections that this node has won.");
     name("log.file_repaired", "repairs", "Damaged files that were fetched again from a peer.");
     name("node.connection_refused", "refused.connections", "Connections ended for a fault.");
+    name("access.no_seat", "over.limit.connections", "Connections that found the node full.");
     for (String kind : List.of("split", "move", "merge")) {
       name("seal." + kind, "seals", "Seals that this node has made.", "kind", kind);
     }
