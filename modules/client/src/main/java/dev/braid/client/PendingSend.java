@@ -50,6 +50,23 @@ final class PendingSend extends Send implements Runnable {
     this.bytes = record.length + SendBuffer.SEND_OVERHEAD_BYTES;
   }
 
+  /** In the place of one that was packed. */
+  PendingSend(BufferedProducer producer, MessageId id, byte[] record) {
+    super(record, id);
+    this.producer = producer;
+    this.counter = id.counter();
+    this.bytes = record.length + SendBuffer.SEND_OVERHEAD_BYTES;
+  }
+
+  /** Before it is handed to the core. */
+  void gatherIf(boolean mayWait) {
+    mayGather = mayWait;
+  }
+
+  long madeAt() {
+    return madeAt;
+  }
+
   /** Hands it to the core, on the loop and in order, unless it has failed on its way. */
   @Override
   public void run() {

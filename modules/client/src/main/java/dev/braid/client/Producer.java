@@ -73,7 +73,9 @@ public interface Producer extends AutoCloseable {
    * does not wait for room in the buffer, but a failed message keeps its room during its callback.
    * Cancelling the future does not withdraw the message.
    *
-   * <p>While its key is split, a message may wait up to 14 ms to share a packet with others.
+   * <p>While its key is split, a message may wait up to 14 ms to share a packet with others. On a
+   * producer that takes over 5,000 a second, it may wait 5 ms, unless its thread awaits each
+   * answer. Other keys' messages may overtake those of a key that is surging.
    *
    * @throws SendException if the buffer stayed full for {@link ProducerOptions#maxBlock}, the
    *     sub-key is paused, or the producer is closed. That is a failed send like any other.

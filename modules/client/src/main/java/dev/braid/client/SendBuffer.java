@@ -12,7 +12,10 @@ final class SendBuffer {
   /** What a send holds beyond its record. */
   static final int SEND_OVERHEAD_BYTES = 128;
 
-  /** One part in this is kept from the keys that the cluster is holding back. */
+  /**
+   * One part in this is kept from the keys that are surging, or that the cluster is holding back.
+   * Surges may have as much, however many others are waiting.
+   */
   private static final int RESERVE_DIVISOR = 8;
 
   private final long limitBytes;
@@ -25,6 +28,7 @@ final class SendBuffer {
   private final Map<Waiters.Waiter, PendingSend> pacedQueue = new LinkedHashMap<>();
 
   private long bytes;
+  private long surgesBytes;
 
   SendBuffer(long limitBytes, Predicate<PendingSend> isPaced) {
     this.isPaced = isPaced;
@@ -35,28 +39,43 @@ final class SendBuffer {
     return limitBytes / SEND_OVERHEAD_BYTES;
   }
 
+  /** Then a caller may soon wait for room, and so for answers. */
+  boolean isHalfFull() {
+    return bytes >= limitBytes / 2;
+  }
+
   boolean hasRoomFor(PendingSend send) {
     return send.holdsRoom
         || bytes < limitBytes - limitBytes / RESERVE_DIVISOR
-        || (bytes < limitBytes && mayUseReserve(send));
+        || (bytes < limitBytes && (mayUseReserve(send) || isInSurgesShare(send)));
+  }
+
+  private boolean isInSurgesShare(PendingSend send) {
+    return send.isSurge() && surgesBytes < limitBytes / RESERVE_DIVISOR;
   }
 
   /** The loop begins a pace without the lock, and a call that has found room must not lose it. */
   private boolean mayUseReserve(PendingSend send) {
-    send.mayUseReserve |= !isPaced.test(send);
+    send.mayUseReserve |= !send.isSurge() && !isPaced.test(send);
     return send.mayUseReserve;
   }
 
   void take(PendingSend send) {
-    bytes += send.holdsRoom ? 0 : send.bytes;
+    count(send, send.holdsRoom ? 0 : send.bytes);
     send.holdsRoom = true;
   }
 
   void free(PendingSend send) {
-    bytes -= send.holdsRoom ? send.bytes : 0;
+    count(send, send.holdsRoom ? -send.bytes : 0);
     send.holdsRoom = false;
-    serve(queue);
-    serve(pacedQueue);
+    boolean surgesFirst = surgesBytes < limitBytes / RESERVE_DIVISOR;
+    serve(surgesFirst ? pacedQueue : queue);
+    serve(surgesFirst ? queue : pacedQueue);
+  }
+
+  private void count(PendingSend send, int change) {
+    bytes += change;
+    surgesBytes += send.isSurge() ? change : 0;
   }
 
   private void serve(Map<Waiters.Waiter, PendingSend> waiters) {

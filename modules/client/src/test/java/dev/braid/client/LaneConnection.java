@@ -31,6 +31,7 @@ final class LaneConnection implements Connection {
   final List<Request.Appends> frames = new ArrayList<>();
   Listener listener;
   boolean isUp;
+  boolean saysBusy;
   private long next;
 
   /** What its next send throws, if anything. */
@@ -87,7 +88,7 @@ final class LaneConnection implements Connection {
       var message = Records.message(append.bytes(), append.recordAt(), append.recordLength());
       appended.add(new String(message.value(), UTF_8));
       next = append.sequence() + 1;
-      Reply saved = Reply.Acks.of(LANE, append.sequence(), append.digest(), false);
+      Reply saved = Reply.Acks.of(LANE, append.sequence(), append.digest(), saysBusy);
       fake.execute(() -> answer(saved));
     }
   }

@@ -35,7 +35,27 @@ public record UsualRate(double messagesPerSecond, long watchedNanos, boolean isS
     return new UsualRate(
         watched >= LEAST_PAST_NANOS ? floored : 0,
         Math.min(watched, MEMORY_NANOS),
-        rate > SURGE_FACTOR * floored);
+        isSurge(rate, floored));
+  }
+
+  /** Whether the key would be surging at this rate. */
+  public boolean isSurge(double rate) {
+    return isSurge(rate, floored());
+  }
+
+  private static boolean isSurge(double rate, double usual) {
+    return rate > SURGE_FACTOR * usual;
+  }
+
+  /** The rate that the key is judged against. */
+  public double floored() {
+    return Math.max(FLOOR, messagesPerSecond);
+  }
+
+  /** The past of a part of this traffic. */
+  public UsualRate times(double share) {
+    double part = hasPast() ? Math.max(FLOOR, messagesPerSecond * share) : 0;
+    return new UsualRate(part, watchedNanos, isSurging);
   }
 
   public boolean hasPast() {

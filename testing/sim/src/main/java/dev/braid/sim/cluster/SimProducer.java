@@ -5,6 +5,7 @@ import dev.braid.client.core.Contact;
 import dev.braid.client.core.producer.ProducerBudget;
 import dev.braid.client.core.producer.ProducerCore;
 import dev.braid.client.core.producer.Send;
+import dev.braid.client.core.producer.SurgingKeys;
 import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Records;
@@ -27,6 +28,7 @@ public final class SimProducer {
   private final String topic;
   private final long deadlineNanos;
   private final ProducerCore core;
+  private final SurgingKeys surges = new SurgingKeys();
   private final long id;
   private final List<Sent> sends = new ArrayList<>();
   private final ArrayDeque<Attempts> failed = new ArrayDeque<>();
@@ -71,6 +73,7 @@ public final class SimProducer {
     sends.add(sent);
     pending++;
     Attempts send = new Attempts(sent, record);
+    surges.classify(send, host.loop().nanos());
     // As in the threaded producer, a send fails with the one ahead even on its way to the loop.
     host.loop()
         .execute(

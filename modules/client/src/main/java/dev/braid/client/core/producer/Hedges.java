@@ -56,7 +56,7 @@ final class Hedges {
     long now = loop.nanos();
     return now - outbox.progressAt >= RESEND_NANOS
         && wasDelivered(outbox)
-        && budget.resends.take(now);
+        && budget.of(outbox).resends.take(now);
   }
 
   private static boolean wasDelivered(Outbox outbox) {
@@ -162,7 +162,8 @@ final class Hedges {
 
   private void askRelay(Outbox outbox, long now) {
     boolean first = outbox.hedges == 0 && outbox.vouchedAt <= outbox.progressAt;
-    if ((first ? budget.firstDoubts : budget.laterDoubts).take(now)) {
+    ProducerBudget.Tokens tokens = budget.of(outbox);
+    if ((first ? tokens.firstDoubts : tokens.laterDoubts).take(now)) {
       outbox.questions++;
       outbox.doubtedAt = now;
       outbox.link.send(new Request.Reach(outbox.node));

@@ -2,6 +2,8 @@ package dev.braid.client.core.producer;
 
 import dev.braid.protocol.TokenBucket;
 import dev.braid.protocol.port.Clock;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * What a producer may cost the cluster besides its messages: connections, questions and copies.
@@ -21,18 +23,29 @@ public final class ProducerBudget {
   private static final int STRETCH_ANSWERS = 256;
   private static final double MOST_STRETCH = 2;
 
-  /** An outbox's first question to its relay, which is what finds a dead one. */
-  final TokenBucket firstDoubts = twoASecond();
+  /** What an outbox spends. A surge is late all through an overload, so it has its own. */
+  static final class Tokens {
+    /** An outbox's first question to its relay, which is what finds a dead one. */
+    final TokenBucket firstDoubts = twoASecond();
 
-  final TokenBucket laterDoubts = twoASecond();
+    final TokenBucket laterDoubts = twoASecond();
+    final TokenBucket locates = twoASecond();
+
+    /** Copies of a send that a node has read, and has not answered. */
+    final TokenBucket resends = twoASecond();
+
+    /** Retries that come soon after a node has said that it is busy. */
+    final TokenBucket quickRetries = twoASecond();
+
+    /** When each log last wanted one of the {@link #locates}, in the order of their turns. */
+    final Map<Integer, Long> wantedAt = new LinkedHashMap<>();
+  }
+
+  /** The usual traffic's, and once a surge has needed any, the surges'. */
+  private Tokens[] tokens = {new Tokens()};
+
+  /** A probe is of a connection, so it serves every key. */
   final TokenBucket probes = twoASecond();
-  final TokenBucket locates = twoASecond();
-
-  /** Copies of a send that a node has read, and has not answered. */
-  final TokenBucket resends = twoASecond();
-
-  /** Retries that come soon after a node has said that it is busy. */
-  final TokenBucket quickRetries = twoASecond();
 
   /** Relays that are given up for their silence. A zone takes a third of 32 with it. */
   final TokenBucket hedges = new TokenBucket(Clock.SECOND, 16);
@@ -65,6 +78,13 @@ public final class ProducerBudget {
     this.directProbes = new TokenBucket(Clock.SECOND / 2, this.connections);
   }
 
+  Tokens of(Outbox outbox) {
+    if (outbox.hasOnlySurges() && tokens.length == 1) {
+      tokens = new Tokens[] {tokens[0], new Tokens()};
+    }
+    return tokens[outbox.hasOnlySurges() ? 1 : 0];
+  }
+
   /** Few are saved up, since every producer spends its savings at the same moment. */
   private static TokenBucket twoASecond() {
     return new TokenBucket(Clock.SECOND / 2, 5);
@@ -81,26 +101,33 @@ public final class ProducerBudget {
   }
 
   void onPromptAnswer() {
-    firstDoubts.earn(promptAnswers++ < CALM_ANSWERS ? 0 : 1);
+    boolean isCalm = promptAnswers++ >= CALM_ANSWERS;
     stretch = Math.max(1, stretch - STRETCH_STEP / STRETCH_ANSWERS);
-    resends.earn(1);
-    laterDoubts.earn(EARNED_SLOWLY);
     probes.earn(EARNED_SLOWLY);
     directProbes.earn(EARNED_SLOWLY);
-    locates.earn(EARNED_SLOWLY);
-    quickRetries.earn(EARNED_SLOWLY);
+    for (Tokens each : tokens) {
+      each.firstDoubts.earn(isCalm ? 1 : 0);
+      each.resends.earn(1);
+      each.laterDoubts.earn(EARNED_SLOWLY);
+      each.locates.earn(EARNED_SLOWLY);
+      each.quickRetries.earn(EARNED_SLOWLY);
+    }
   }
 
   /** After the loss of a zone, a hundred logs must be found in a moment. */
   void onLeaderFound() {
-    locates.earn(2);
-    firstDoubts.earn(1);
+    for (Tokens each : tokens) {
+      each.locates.earn(2);
+      each.firstDoubts.earn(1);
+    }
   }
 
   /** Likewise for the sends that its relays held. */
   void onHedgeWon() {
     stretch = 1;
-    firstDoubts.earn(2);
-    laterDoubts.earn(1);
+    for (Tokens each : tokens) {
+      each.firstDoubts.earn(2);
+      each.laterDoubts.earn(1);
+    }
   }
 }

@@ -33,6 +33,12 @@ public abstract class Send extends IntrusiveList.Element {
   /** Whether its lane has only a part of its key. */
   boolean isSplit;
 
+  /** Whether its key was surging. Only then may other keys' later sends overtake it in a lane. */
+  boolean isSurge;
+
+  /** Whether it may wait in a {@link Gathering}. */
+  protected boolean mayGather;
+
   long sequence;
   int digest;
   long stampMillis;
@@ -62,6 +68,16 @@ public abstract class Send extends IntrusiveList.Element {
     this.record = record;
     this.position = Records.position(record, 0, record.length);
     this.deadlineNanos = deadlineNanos;
+  }
+
+  /** Of one that is unpacked. */
+  protected Send(byte[] record, MessageId id) {
+    this(record, 0);
+    this.lazyId = id;
+  }
+
+  public final boolean isSurge() {
+    return isSurge;
   }
 
   /** Only before it is handed to the core. */

@@ -30,7 +30,7 @@ class LocatorTest implements Link.Listener {
   private final ProducerBudget budget = new ProducerBudget(2);
   private final NodeRouter router = new NodeRouter(host, links, budget);
   private final Leaders leaders = new Leaders();
-  private final Locator locator = new Locator(fake, links, router, leaders, budget.locates);
+  private final Locator locator = new Locator(fake, links, router, leaders, budget);
   private final List<Integer> askedAbout = new ArrayList<>();
   private final List<Socket> asked = new ArrayList<>();
 

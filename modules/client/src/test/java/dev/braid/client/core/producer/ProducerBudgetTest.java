@@ -14,7 +14,7 @@ class ProducerBudgetTest {
     ProducerBudget budget = new ProducerBudget(32);
     int asked = 0;
     for (int lateSends = 0; lateSends < 100; lateSends++) {
-      if (budget.firstDoubts.take(0)) {
+      if (budget.of(new Outbox(1, 0)).firstDoubts.take(0)) {
         asked++;
         if (inVain) {
           budget.onQuestionInVain();
@@ -24,6 +24,20 @@ class ProducerBudgetTest {
     }
 
     assertThat(asked).isEqualTo(expected);
+  }
+
+  @Test
+  void aSurgeCannotSpendOtherKeysTokens() {
+    ProducerBudget budget = new ProducerBudget(32);
+    Outbox outbox = new Outbox(1, 0);
+    Send surge = SurgingKeysTest.sendOf("sale", "order");
+    surge.isSurge = true;
+    outbox.add(surge);
+    IntStream.range(0, 100).forEach(unused -> budget.of(outbox).locates.take(0));
+    assertThat(budget.of(outbox).locates.hasToken(0)).isFalse();
+
+    outbox.add(SurgingKeysTest.sendOf("quiet", "order"));
+    assertThat(budget.of(outbox).locates.hasToken(0)).isTrue();
   }
 
   @Test
