@@ -1433,3 +1433,4 @@ No second reader has seen these:
 ## Set-ups that raced
 
 - `SafeDefaultsIT.theLastMessageOfASlicedLaneIsNotDeleted` waited for a lag of zero, and then asserted that the lane was still in slices. They rejoin at about that moment, and once did so first. It now sends its backlog again until one view shows both. The last message, the deletion and the verdict are unchanged.
+- `OldFoldersIT` once failed when the release of its parked sub-key had an unknown outcome, which a lane's new leader gives for an old one's ticket. The change of leader was inferred, and not traced. It now repeats the release after that one answer, as an operator would. It must still get each parked message once, in order.

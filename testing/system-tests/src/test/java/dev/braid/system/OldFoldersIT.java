@@ -5,6 +5,7 @@ import static dev.braid.system.SampleFolders.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.client.BraidException;
 import dev.braid.client.Producer;
 import dev.braid.client.Worker;
 import dev.braid.protocol.model.Delivery;
@@ -12,6 +13,7 @@ import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.wire.Problem;
 import dev.braid.server.export.FolderExport;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -139,11 +141,22 @@ class OldFoldersIT {
           continue;
         }
         for (NodeReport.OfCursor cursor : lane.cursors()) {
-          cursor
-              .parked()
-              .forEach(it -> cluster.admin.releaseSubKey(lane.lane(), cursor.group(), it.id(), 0));
+          cursor.parked().forEach(it -> Wait.untilNot(false, () -> release(lane, cursor, it.id())));
         }
       }
+    }
+  }
+
+  /** False if the outcome is unknown: the lead goes home some seconds after the nodes start. */
+  private boolean release(NodeReport.OfLane lane, NodeReport.OfCursor cursor, long parked) {
+    try {
+      cluster.admin.releaseSubKey(lane.lane(), cursor.group(), parked, 0);
+      return true;
+    } catch (BraidException e) {
+      if (e.code() != Problem.Code.EXPIRED) {
+        throw e;
+      }
+      return false;
     }
   }
 }
