@@ -102,7 +102,7 @@ final class FixedLayouts {
     lanes.apply(entry, entry.frame(), Lanes.Outcomes.IGNORED);
     assertThat(lanes.get(LANE).end()).isEqualTo(2);
     Archive.Snapshot snapshot = lanes.snapshot(entry.segment(), format);
-    bytes.put("a log's state", snapshot.state());
+    bytes.put("a log's state", snapshot.state().get());
     ByteWriter index = new ByteWriter();
     snapshot.index().forEach(it -> index.raw(it, 0, it.length));
     bytes.put("an index file", index.finish());

@@ -21,10 +21,26 @@ final class ProducerRows {
   private static final int TIME_BITS = 24;
   private static final long TIME_MASK = (1L << TIME_BITS) - 1;
 
+  /** That of its {@link Sequences} when it was made. */
+  final int generation;
+
   private long[] words = new long[2];
   private int[] digests = new int[1];
   private int size;
   private long lastMillis;
+
+  ProducerRows(int generation) {
+    this.generation = generation;
+  }
+
+  ProducerRows copy(int itsGeneration) {
+    ProducerRows copy = new ProducerRows(itsGeneration);
+    copy.words = words.clone();
+    copy.digests = digests.clone();
+    copy.size = size;
+    copy.lastMillis = lastMillis;
+    return copy;
+  }
 
   int size() {
     return size;
@@ -114,8 +130,8 @@ final class ProducerRows {
     }
   }
 
-  static ProducerRows read(ByteReader in) {
-    ProducerRows rows = new ProducerRows();
+  static ProducerRows read(ByteReader in, int generation) {
+    ProducerRows rows = new ProducerRows(generation);
     rows.lastMillis = in.varint();
     long laneNumber = 0;
     for (long left = in.varint(); left > 0; left--) {

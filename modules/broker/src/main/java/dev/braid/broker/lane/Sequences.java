@@ -3,6 +3,7 @@ package dev.braid.broker.lane;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.Ids;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -21,6 +22,12 @@ public final class Sequences {
 
   private final Long2ObjectHashMap<ProducerRows> producers = new Long2ObjectHashMap<>();
   private long rowCount;
+
+  /** How often it has been frozen. Rows of an earlier generation are in the last frozen copy. */
+  private int generation;
+
+  /** The frozen copies that have yet to be encoded, which another thread counts down. */
+  private final AtomicInteger unencoded = new AtomicInteger();
 
   // The row that was last looked for, since a producer's appends to a lane come side by side.
   private long foundProducer;
@@ -93,19 +100,27 @@ public final class Sequences {
 
   private void save(long producer, long lane, long sequence, int digest, long millis) {
     find(producer, lane);
-    if (rows == null) {
-      rows = new ProducerRows();
+    if (rows == null || isShared(rows)) {
+      rows = rows == null ? new ProducerRows(generation) : rows.copy(generation);
       producers.put(producer, rows);
     }
     rowCount += row < 0 ? 1 : 0;
     row = rows.put(row, Ids.numberOf(lane), sequence + 1, digest, millis);
   }
 
+  private boolean isShared(ProducerRows its) {
+    return its.generation != generation && unencoded.get() > 0;
+  }
+
   void forgetBefore(long millis) {
     foundLane = NO_LANE;
     rowCount = 0;
-    for (var each = producers.values().iterator(); each.hasNext(); ) {
-      ProducerRows kept = each.next();
+    for (var each = producers.entrySet().iterator(); each.hasNext(); ) {
+      ProducerRows kept = each.next().getValue();
+      if (isShared(kept)) {
+        kept = kept.copy(generation);
+        each.setValue(kept);
+      }
       kept.forgetBefore(millis);
       rowCount += kept.size();
       if (kept.size() == 0) {
@@ -117,16 +132,50 @@ public final class Sequences {
     }
   }
 
-  byte[] encode() {
-    ByteWriter out = new ByteWriter((int) (bytes() / 2));
-    producers.forEachLong((producer, its) -> its.write(out.int64(producer)));
-    return out.finish();
+  /**
+   * This copies no row. Until the result is encoded, a producer's are copied before they change.
+   */
+  Frozen freeze() {
+    generation++;
+    unencoded.incrementAndGet();
+    return new Frozen(this);
+  }
+
+  /** The rows as they were at a checkpoint. */
+  static final class Frozen {
+    private final long[] producers;
+    private final ProducerRows[] rows;
+    private final int likelyBytes;
+    private final AtomicInteger unencoded;
+
+    private Frozen(Sequences of) {
+      producers = new long[of.producers.size()];
+      rows = new ProducerRows[producers.length];
+      likelyBytes = (int) (of.bytes() / 2);
+      unencoded = of.unencoded;
+      var each = of.producers.entrySet().iterator();
+      for (int i = 0; each.hasNext(); i++) {
+        each.next();
+        producers[i] = each.getLongKey();
+        rows[i] = each.getValue();
+      }
+    }
+
+    /** Once, on any thread. */
+    byte[] encode() {
+      ByteWriter out = new ByteWriter(likelyBytes);
+      for (int i = 0; i < rows.length; i++) {
+        rows[i].write(out.int64(producers[i]));
+      }
+      unencoded.decrementAndGet();
+      return out.finish();
+    }
   }
 
   void restore(byte[] bytes) {
     for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
       long producer = in.int64();
-      ProducerRows read = ProducerRows.read(in);
+      ProducerRows read = ProducerRows.read(in, generation);
       producers.put(producer, read);
       rowCount += read.size();
     }

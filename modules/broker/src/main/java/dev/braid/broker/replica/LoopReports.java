@@ -121,7 +121,7 @@ final class LoopReports {
     LongSummaryStatistics checkpoints =
         logs.all()
             .filter(it -> it.replica.isOpen())
-            .mapToLong(it -> it.replica.archive().latest().state().length)
+            .mapToLong(it -> it.replica.archive().durable().state().length)
             .summaryStatistics();
     return logs.laneLogs().mapToLong(LaneLog::heapBytes).sum()
         + checkpoints.getSum()

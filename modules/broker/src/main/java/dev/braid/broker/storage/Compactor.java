@@ -357,7 +357,7 @@ public final class Compactor {
   }
 
   private long saveNanos() {
-    return archive.latest().state().length * Clock.SECOND / CHECKPOINT_BYTES_PER_SECOND;
+    return archive.durable().state().length * Clock.SECOND / CHECKPOINT_BYTES_PER_SECOND;
   }
 
   /** Of the segments that are due, the one that frees most for each byte copied. */

@@ -109,7 +109,7 @@ class SequencesTest {
       if (random.nextInt(10) == 0) {
         forgotten = Math.max(forgotten, now - random.nextInt(10));
         sequences.forgetBefore(forgotten);
-        byte[] checkpoint = sequences.encode();
+        byte[] checkpoint = sequences.freeze().encode();
         sequences = new Sequences();
         sequences.restore(checkpoint);
       }
@@ -152,7 +152,7 @@ class SequencesTest {
           .isEqualTo(SAVED);
       rows.put(sender, new Row(next + 1, now));
       if (random.nextInt(100) == 0) {
-        byte[] checkpoint = sequences.encode();
+        byte[] checkpoint = sequences.freeze().encode();
         sequences = new Sequences();
         sequences.restore(checkpoint);
       } else if (random.nextInt(100) == 0) {
@@ -172,6 +172,25 @@ class SequencesTest {
         assertThat(sequences.digest(producer, lane)).isEqualTo(sequences.next(producer, lane));
       }
     }
+  }
+
+  @Test
+  void aFrozenCopyKeepsItsRowsWhateverFollows() {
+    Sequences sequences = new Sequences();
+    admit(sequences, 0, 0);
+    sequences.admit(PRODUCER + 1, LANE, 0, 0, 0, 1, 1, 0);
+    byte[] first = sequences.freeze().encode();
+    Sequences.Frozen older = sequences.freeze();
+    admit(sequences, 1, 0);
+    byte[] second = sequences.freeze().encode();
+    Sequences.Frozen newer = sequences.freeze();
+    admit(sequences, 2, 0);
+    assertThat(sequences.next(PRODUCER, LANE)).isEqualTo(3);
+    sequences.forgetBefore(2);
+
+    assertThat(sequences.bytes()).isZero();
+    assertThat(older.encode()).isEqualTo(first);
+    assertThat(newer.encode()).isEqualTo(second).isNotEqualTo(first);
   }
 
   private static Verdict admit(Sequences sequences, long sequence, long floor) {

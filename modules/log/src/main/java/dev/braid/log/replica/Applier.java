@@ -43,7 +43,7 @@ final class Applier {
     this.applied = archive.latest().point();
     this.members = archive.latest().members();
     try {
-      machine.restore(archive.latest().state(), archive.latest().format());
+      machine.restore(archive.durable().state(), archive.latest().format());
     } catch (MalformedException unknown) {
       throw new OtherFormatException(
           "a checkpoint's state", archive.latest().format(), unknown.getMessage());

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -32,10 +33,17 @@ public final class Archive {
   /**
    * What a state machine leaves behind when a segment closes.
    *
+   * @param state is asked once, off the loop, while later entries are being applied
    * @param index the contents of the segment's index file, in order
    * @param needed which earlier segments the state still refers to
    */
-  public record Snapshot(byte[] state, List<byte[]> index, IntPredicate needed) {}
+  public record Snapshot(Supplier<byte[]> state, List<byte[]> index, IntPredicate needed) {
+    public Snapshot(byte[] state, List<byte[]> index, IntPredicate needed) {
+      this(() -> state, index, needed);
+    }
+  }
+
+  private record Encoded(Checkpoint checkpoint, byte[] file) {}
 
   /** Says what the committed state still needs. Every {@link Swap} is checked with it. */
   public interface Guard {
@@ -45,6 +53,8 @@ public final class Archive {
      */
     Function<Files, List<Segment>> stillNeeded(List<Segment> old, List<Segment> after);
   }
+
+  private static final byte[] NO_STATE = {};
 
   private final Folder folder;
   private final Tail tail;
@@ -56,8 +66,14 @@ public final class Archive {
   /** Those that have been replaced since a checkpoint was last saved, which still names them. */
   private final List<Segment> replaced = new ArrayList<>();
 
-  /** The last checkpoint that has entered the folder's queue, and those that wait for the tail. */
+  /** The last checkpoint that has entered the folder's queue, and those that are to follow it. */
   private final ArrayDeque<Checkpoint> saved = new ArrayDeque<>();
+
+  /** Saves and deletions, in order. The first is under way, and calls {@link #endStep}. */
+  private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
+
+  /** That of the last checkpoint that has entered the folder's queue. */
+  private byte[] state;
 
   private final CRC32C openChecksum = new CRC32C();
   private Checkpoint latest;
@@ -72,12 +88,13 @@ public final class Archive {
     this.guard = guard;
     this.folder = folder;
     this.tail = tail;
-    this.latest = checkpoint;
-    this.saved.add(checkpoint);
+    this.state = checkpoint.state();
+    this.latest = checkpoint.withState(NO_STATE);
+    this.saved.add(latest);
     this.durable = checkpoint;
   }
 
-  /** The last checkpoint that was taken. It may not be on disk yet. */
+  /** The last checkpoint that was taken. It may not be on disk yet, and it lacks its state. */
   public Checkpoint latest() {
     return latest;
   }
@@ -172,13 +189,7 @@ public final class Archive {
     openChecksum.reset();
     Checkpoint checkpoint =
         new Checkpoint(
-            last.point(),
-            number + 1,
-            members,
-            segments,
-            snapshot.state(),
-            last.secret(),
-            tail.format());
+            last.point(), number + 1, members, segments, NO_STATE, last.secret(), tail.format());
     tail.whenDurable(
         () -> {
           long at = 0;
@@ -187,7 +198,7 @@ public final class Archive {
             at += chunk.length;
           }
         });
-    save(checkpoint, byNeed.get(false), onDurable);
+    save(checkpoint, snapshot.state(), byNeed.get(false), onDurable);
   }
 
   /** The segment numbers under which something is retained that cannot be found here. */
@@ -212,7 +223,7 @@ public final class Archive {
           List<Segment> unneeded =
               segments.stream().filter(it -> holds(it) && !kept.contains(it)).toList();
           if (!unneeded.isEmpty()) {
-            save(latest.withSegments(after(unneeded, List.of())), unneeded, () -> {});
+            save(latest.withSegments(after(unneeded, List.of())), null, unneeded, () -> {});
           }
           done.accept(needed.isEmpty());
         });
@@ -253,13 +264,13 @@ public final class Archive {
   /** Saves the swaps made so far, and then deletes what they replaced. */
   public void flush() {
     if (!replaced.isEmpty() && !stopped) {
-      save(latest, List.of(), () -> {});
+      saveAgain();
     }
   }
 
-  /** Replaces a checkpoint's file that is damaged. */
+  /** Replaces the checkpoint's file, as when that is damaged. */
   public void saveAgain() {
-    save(latest, List.of(), () -> {});
+    save(latest, null, List.of(), () -> {});
   }
 
   private void findStillNeeded(
@@ -310,7 +321,11 @@ public final class Archive {
     segments.forEach(claimed::remove);
     if (!stopped) {
       // After any checkpoint that is on its way to the disk.
-      tail.whenDurable(() -> delete(segments));
+      addStep(
+          () -> {
+            delete(segments);
+            endStep();
+          });
     }
   }
 
@@ -332,21 +347,58 @@ public final class Archive {
         .anyMatch(it -> it.name().equals(part.name()));
   }
 
-  private void save(Checkpoint checkpoint, List<Segment> dropped, Runnable onDurable) {
+  /** The new state is null if it is that of the checkpoint before. */
+  private void save(
+      Checkpoint checkpoint, Supplier<byte[]> newState, List<Segment> dropped, Runnable onDurable) {
     List<Segment> unneeded = Stream.concat(replaced.stream(), dropped.stream()).toList();
     replaced.clear();
     latest = checkpoint;
     saved.add(checkpoint);
+    addStep(
+        () -> {
+          byte[] before = state;
+          int format = tail.format();
+          folder.read(
+              _ -> {
+                Checkpoint whole = checkpoint.withState(newState == null ? before : newState.get());
+                return new Encoded(whole, whole.encode(format));
+              },
+              encoded -> write(encoded, unneeded, onDurable));
+        });
+  }
+
+  private void write(Encoded encoded, List<Segment> unneeded, Runnable onDurable) {
+    if (stopped) {
+      return;
+    }
+    Checkpoint checkpoint = encoded.checkpoint;
+    state = checkpoint.state();
+    SmallFile.replace(folder, Checkpoint.FILE, encoded.file);
+    folder.sync(
+        () -> {
+          durable = checkpoint;
+          onDurable.run();
+        });
+    saved.remove();
+    delete(unneeded);
+    endStep();
+  }
+
+  /** It follows the earlier steps, and all that the tail has written so far. */
+  private void addStep(Runnable step) {
     tail.whenDurable(
         () -> {
-          SmallFile.replace(folder, Checkpoint.FILE, checkpoint.encode(tail.format()));
-          folder.sync(
-              () -> {
-                durable = checkpoint;
-                onDurable.run();
-              });
-          saved.remove();
-          delete(unneeded);
+          steps.add(step);
+          if (steps.size() == 1) {
+            step.run();
+          }
         });
+  }
+
+  private void endStep() {
+    steps.remove();
+    if (!steps.isEmpty()) {
+      steps.element().run();
+    }
   }
 }

@@ -62,6 +62,10 @@ public record Checkpoint(
     return new Checkpoint(point, nextSegment, members, others, state, secret, stateFormat);
   }
 
+  Checkpoint withState(byte[] encoded) {
+    return new Checkpoint(point, nextSegment, members, segments, encoded, secret, stateFormat);
+  }
+
   public List<Segment.Part> parts() {
     return segments.stream().flatMap(segment -> segment.parts().stream()).toList();
   }
