@@ -1,6 +1,6 @@
 package dev.braid.broker.export;
 
-import dev.braid.broker.lane.Command;
+import dev.braid.broker.lane.Catalog;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.UnjudgedAppends;
 import dev.braid.broker.storage.StoredLanes;
@@ -38,7 +38,7 @@ final class StoredReplica {
   final boolean torn;
   final boolean endsClosed;
   final boolean hasLaterTerm;
-  final Command.Adopt catalog;
+  final Catalog catalog;
   final Map<Long, Extent> lanes = new TreeMap<>();
 
   private final Files files;

@@ -193,7 +193,7 @@ public final class DeliveryManager {
   }
 
   private void syncDeliveriesOf(Lane lane, boolean inherited) {
-    for (GroupInfo group : context.lanes().catalog().groups()) {
+    for (GroupInfo group : context.lanes().catalog().groupsOf(lane.info().topic())) {
       if (lane.cursor(group.id()) != null && deliveryOf(lane.id(), group.id()) == null) {
         LaneDelivery delivery =
             new LaneDelivery(context, registry, throttle, deadLetterTopics, lane, group);

@@ -2,6 +2,7 @@ package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.lane.Catalog;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Hold;
@@ -190,7 +191,7 @@ final class ParentGate {
    * does not wait for a group that was deleted; and the child's log may not yet know of either.
    */
   private boolean isGroupDeleted(int group) {
-    Command.Adopt catalog = context.lanes().catalog();
+    Catalog catalog = context.lanes().catalog();
     return group <= catalog.lastId() && catalog.group(group).isEmpty();
   }
 

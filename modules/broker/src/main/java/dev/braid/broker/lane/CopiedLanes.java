@@ -98,7 +98,7 @@ final class CopiedLanes {
    * Dates every lane of a standby or a restore when that topic changes, as it does last when it
    * begins to take writes. Until then its source may have saved what no lane here ever got.
    */
-  void adopt(Command.Adopt before, Command.Adopt after, int format) {
+  void adopt(Catalog before, Catalog after, int format) {
     for (TopicInfo topic : before.topics()) {
       boolean isCopy = topic.role() == TopicRole.STANDBY || topic.isBeingRestored();
       if (isCopy && format >= TIMES_FORMAT && !after.topics().contains(topic)) {

@@ -40,10 +40,10 @@ final class Grants {
   }
 
   /** A cursor for each of the topic's groups that has none. */
-  void addCursors(Lane lane, List<GroupInfo> groups, List<Command.Reader> readers, long nowMillis) {
+  void addCursors(Lane lane, Catalog catalog, List<Command.Reader> readers, long nowMillis) {
     boolean released = lane.info().parents().isEmpty();
-    for (GroupInfo group : groups) {
-      if (group.topic() == lane.info().topic() && lane.cursor(group.id()) == null) {
+    for (GroupInfo group : catalog.groupsOf(lane.info().topic())) {
+      if (lane.cursor(group.id()) == null) {
         long since = sinceMillis(lane, group, nowMillis);
         long offset = since == GroupSettings.END ? lane.end() : lane.index().offsetBefore(since);
         List<Slice> slices =

@@ -42,7 +42,7 @@ final class GroupAdoptions {
   }
 
   /** A standby's groups begin to work only when it is promoted. */
-  void adopt(Command.Adopt before, Command.Adopt now, int format, long uptimeMillis) {
+  void adopt(Catalog before, Catalog now, int format, long uptimeMillis) {
     Map<Integer, Long> next = new TreeMap<>();
     for (GroupInfo it : now.groups()) {
       boolean promoted =

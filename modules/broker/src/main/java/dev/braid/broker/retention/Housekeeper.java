@@ -6,6 +6,7 @@ import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Strays;
 import dev.braid.broker.lane.Batch;
+import dev.braid.broker.lane.Catalog;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.Arrears;
@@ -69,7 +70,7 @@ public final class Housekeeper {
   /** Proposes the topics and groups to the log, once this node has saved a change to them. */
   public void adopt(BooleanSupplier mayHaveAnOldCatalog) {
     ClusterMetadata.Image directory = saved.get();
-    Command.Adopt adopted = context.lanes().catalog();
+    Catalog adopted = context.lanes().catalog();
     if (directory.catalogVersion() > Math.max(adopting, adopted.version())
         && !(hasAnUnsureEnd(directory) && mayHaveAnOldCatalog.getAsBoolean())) {
       adopting = directory.catalogVersion();

@@ -1,6 +1,7 @@
 package dev.braid.broker.retention;
 
 import dev.braid.broker.cluster.Lineage;
+import dev.braid.broker.lane.Catalog;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Run;
@@ -57,7 +58,7 @@ final class Retention {
   }
 
   private void review() {
-    Command.Adopt catalog = context.lanes().catalog();
+    Catalog catalog = context.lanes().catalog();
     if (trimsUnderWay > 0) {
       return;
     }
