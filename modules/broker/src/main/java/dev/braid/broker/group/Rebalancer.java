@@ -68,7 +68,8 @@ final class Rebalancer {
   private List<Movable> movable(List<LaneDelivery> deliveries) {
     List<Movable> slices =
         deliveries.stream()
-            .filter(delivery -> !delivery.lane.isSealed() && !sharesReads(delivery))
+            .filter(delivery -> !delivery.lane.isSealed() && hasAChoice(delivery))
+            .filter(delivery -> !sharesReads(delivery))
             .flatMap(delivery -> delivery.senders().stream().map(it -> new Movable(delivery, it)))
             .filter(it -> !it.sender.hasStraggler() && it.sender.member() != null)
             .filter(it -> context.nanos() - it.sender.createdAt >= PERIOD_NANOS)
@@ -76,6 +77,14 @@ final class Rebalancer {
     Collections.shuffle(slices, random);
     slices.sort(Comparator.comparingDouble(it -> -Math.max(STRAINED, strainOn(it.sender))));
     return slices;
+  }
+
+  /** A lone worker may have every lane of a log, and there is nowhere to move one. */
+  private static boolean hasAChoice(LaneDelivery delivery) {
+    List<Member> live = delivery.members().live();
+    return live.size() > 1
+        || (live.size() == 1
+            && delivery.senders().stream().anyMatch(it -> it.worker != live.getFirst().id()));
   }
 
   private static double strainOn(SliceSender sender) {

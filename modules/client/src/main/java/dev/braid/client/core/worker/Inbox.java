@@ -49,6 +49,7 @@ public final class Inbox {
   private final PageAdmission admission;
   private final CallOutcomes outcomes = new CallOutcomes();
   private final Map<Long, HeldSlice> slices = new LinkedHashMap<>();
+  private final Overlaps.Index overlaps = new Overlaps.Index();
 
   /**
    * The grants that it has given back. None is taken up again, since its return may still be on its
@@ -253,7 +254,7 @@ public final class Inbox {
     HeldSlice slice = slices.get(assign.grant());
     if (slice == null) {
       slice = new HeldSlice(assign, limits, clock.nanos());
-      Overlaps.add(slice, slices.values());
+      overlaps.add(slice);
       slices.put(slice.grant, slice);
     } else if (!slice.isOf(assign)) {
       // A log that has gone back has used the grant again, so the slice's offsets must not reach
@@ -364,7 +365,7 @@ public final class Inbox {
   private void giveBack(HeldSlice slice, long now) {
     slice.advanceTo(HeldSlice.State.RETURNED, now);
     slices.remove(slice.grant);
-    Overlaps.remove(slice);
+    overlaps.remove(slice);
     scheduler.forget(slice);
     shareBuffer();
     giveUp(slice.node, slice.toReturn());
