@@ -1,6 +1,6 @@
 # lone-worker-crawls-again
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a model, which ran slow classes that CI leaves out
 
@@ -18,12 +18,21 @@ These ran side by side, each on four cores of an otherwise idle machine. Three e
 
 ## Cause
 
-It was not traced. A fix between a5a6928b and df795ebf brought it back, and CI does not run the test. In the failed runs that were looked at, logs changed leaders several times soon after the topic was created.
+A bisection said little, since times vary sixfold on one commit. Profiles showed three things.
+
+- The worker compared each new slice with all that it held, to find those that overlap. That took 46% of its samples, while its first leases ran out.
+- Each leader's `Rebalancer` looked for a better worker for every slice, though there was no other. That took a fifth of its loop.
+- Each tick tended all 6,667 lanes. Long ticks delay commits, which a log takes for a busy disk, so it read its backlogs one at a time.
 
 ## Fix
 
-None was tried. Bisect that range first.
+The worker keeps its slices by width and start (`Overlaps.Index`). The rebalancer leaves out the slices of a group's only worker.
+A tick tends the 512 deliveries that are furthest behind, and 512 more in turn. It still watches every lease, and commits all progress. [The figures](../checkpoints.md#other-work-that-grew) are with those of checkpoints.
+
+## Cost
+
+In a log with over 1,024 active pairs of lane and group, one that is not among the furthest behind may wait some ticks for a new worker: 13 ticks, with 6,667.
 
 ## Test
 
-`LoneWorkerIT`, whose larger case is marked.
+`LoneWorkerIT`, the script of this name, `OverlapsTest`, and `ManyBacklogsTest.everyOneOfALogsThousandsOfLanesGetsAWorkerAndThenAnother`.

@@ -29,4 +29,4 @@ A leader with thousands of lanes ticks less often. A log may have up to 192 shor
 
 ## Test
 
-`LoneWorkerIT`, `ManyBacklogsTest.lanesWithAMessageOrTwoShareTheirTurns`. The first [fails again](lone-worker-crawls-again.md).
+`LoneWorkerIT`, `ManyBacklogsTest.lanesWithAMessageOrTwoShareTheirTurns`. The first [failed again](lone-worker-crawls-again.md).

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.Worker;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.TopicSettings;
@@ -31,7 +30,6 @@ class LoneWorkerIT {
   /** The smaller topic is the control. */
   @ParameterizedTest(name = "{0} lanes")
   @ValueSource(ints = {4_000, 20_000})
-  @KnownBug(value = "lone-worker-crawls-again", failure = "messages handled", cases = "20000")
   void oneWorkerReadsTheWholeTopic(int lanes) {
     cluster.start(3, Map.of());
     cluster.admin.createTopic("payments", lanes, TopicSettings.DEFAULT);

@@ -227,11 +227,11 @@ public final class DeliveryManager {
     long now = context.nanos();
     boolean commit = now >= commitAt;
     commitAt = commit ? now + COMMIT_NANOS : commitAt;
-    List<LaneDelivery> byWork = frontier.byWork(); // The furthest behind chooses its helpers first.
+    var tended = frontier.takeTurnsToTend(); // The furthest behind chooses its helpers first.
     recalls.tick();
     frontier.takeTurns(gate::ask);
-    for (LaneDelivery delivery : byWork) {
-      delivery.senders().forEach(SliceSender::watchWorker);
+    frontier.active().forEach(it -> it.senders().forEach(SliceSender::watchWorker));
+    for (LaneDelivery delivery : tended) {
       gate.ask(delivery);
       gate.passIfStuck(delivery);
       surges.review(delivery);
@@ -239,6 +239,8 @@ public final class DeliveryManager {
       delivery.lag.tick();
       delivery.chase();
       delivery.pump();
+    }
+    for (LaneDelivery delivery : frontier.active()) {
       for (SliceSender sender : delivery.senders()) {
         if (commit) {
           sender.flushIfIdle();

@@ -1,6 +1,7 @@
 package dev.braid.broker.group;
 
 import dev.braid.protocol.model.Range;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -34,6 +35,11 @@ final class Frontier {
   /** How many of a group's dormant deliveries have their turn in each tick. */
   private static final int TURNS_PER_TICK = 4;
 
+  /**
+   * A tick tends so many of the active deliveries that are furthest behind, and so many in turn.
+   */
+  private static final int TENDED_PER_TICK = 512;
+
   private static final Comparator<LaneDelivery> BY_LANE =
       Comparator.<LaneDelivery>comparingLong(delivery -> delivery.lane.id())
           .thenComparingInt(delivery -> delivery.group.id());
@@ -57,14 +63,32 @@ final class Frontier {
 
   private final Set<LaneDelivery> active = new TreeSet<>(BY_LANE);
   private List<LaneDelivery> activeList = List.of();
+  private int nextToTend;
 
   /** As of the last {@link #advance}. */
   List<LaneDelivery> active() {
     return activeList;
   }
 
-  /** The same, the furthest behind first. Each one's work is estimated only once. */
-  List<LaneDelivery> byWork() {
+  /**
+   * Those that this tick is to tend, the furthest behind first. With thousands, a tick of all would
+   * delay commits, and backlogs would then be read ever more slowly.
+   */
+  Collection<LaneDelivery> takeTurnsToTend() {
+    List<LaneDelivery> byWork = byWork();
+    if (byWork.size() <= 2 * TENDED_PER_TICK) {
+      return byWork;
+    }
+    Set<LaneDelivery> chosen = new LinkedHashSet<>(byWork.subList(0, TENDED_PER_TICK));
+    for (int i = 0; i < TENDED_PER_TICK; i++) {
+      nextToTend = (nextToTend + 1) % activeList.size();
+      chosen.add(activeList.get(nextToTend));
+    }
+    return chosen;
+  }
+
+  /** Each one's work is estimated only once. */
+  private List<LaneDelivery> byWork() {
     record Behind(LaneDelivery delivery, long nanos) {}
     return activeList.stream()
         .map(

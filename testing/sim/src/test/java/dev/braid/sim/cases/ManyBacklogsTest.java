@@ -34,6 +34,23 @@ class ManyBacklogsTest {
   }
 
   /** At six reads at a time in each log, they would take over 15 s. */
+  /** A tick tends only some of so many. */
+  @Test
+  void everyOneOfALogsThousandsOfLanesGetsAWorkerAndThenAnother() {
+    Shop shop = Shop.byHand(1, 2_500);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+    Traffic traffic = shop.merchants(Shop.keysIn(Range.ALL, 5_000)).ofBytes(10).burst(5_000);
+    ledger.hire(1, 20_000);
+    shop.run(3);
+    assertThat(traffic.sends()).allMatch(ledger::hasHandled);
+
+    ledger.workers.getFirst().crash();
+    ledger.hire(1, 20_000);
+    traffic.burst(5_000);
+    shop.run(8);
+    assertThat(traffic.sends()).hasSize(10_000).allMatch(ledger::hasHandled);
+  }
+
   @Test
   void lanesWithAMessageOrTwoShareTheirTurns() {
     Shop shop = Shop.byHand(3, 1_500);

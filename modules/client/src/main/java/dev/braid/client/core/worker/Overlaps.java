@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * a call when its successor comes to the same worker. Guarded by its {@link Inbox}.
  */
 final class Overlaps {
-  private final List<HeldSlice> others = new ArrayList<>();
+  final List<HeldSlice> others = new ArrayList<>();
 
   /** All of a worker's slices, so that a new one is compared only with those that are near it. */
   static final class Index {
