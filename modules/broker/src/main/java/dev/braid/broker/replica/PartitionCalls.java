@@ -1,5 +1,6 @@
 package dev.braid.broker.replica;
 
+import dev.braid.broker.lane.Catalog;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Lane;
@@ -73,7 +74,7 @@ final class PartitionCalls {
 
   private Optional<Result> objectionTo(Operation.OnPartitions operation) {
     int topic = operation.topic();
-    Command.Adopt catalog = context.lanes().catalog();
+    Catalog catalog = context.lanes().catalog();
     int group = operation instanceof Operation.OnOffsets it ? it.group() : 0;
     if (Math.max(topic, group) > catalog.lastId()) {
       return refuse(Problem.Code.UNAVAILABLE, "the log has yet to hear of the topic or the group");
