@@ -42,6 +42,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Crowds, and a node that is full](crowds.md)
 - [A boundary between a log and its node](log-boundary.md)
 - [What limits `bulk`](bulk-limits.md)
+- [Checkpoints](checkpoints.md): encoding them off the loop, and other work that grew with topics and lanes
 - [Cheaper syncs: filler ahead of small entries](cheaper-syncs.md)
 - [A restart that counts as a pause](resuming.md): built and modelled, and why it is not in the product
 - [An offset names its history](history-stamps.md), so that nothing more is lost after a rollback

@@ -14,7 +14,11 @@ import java.util.function.*;
  * the jars of any commit: java -cp 'JARS/*' Rows.java PRODUCERS LANES CONFIRMING
  */
 public class Rows {
-  static final int LOG = 1, FORMAT = 6, IN_ENTRY = 250, IN_SEGMENT = 200_000, SEGMENTS = 24;
+  static final int LOG = 1,
+      FORMAT = Format.CURRENT,
+      IN_ENTRY = 250,
+      IN_SEGMENT = 200_000,
+      SEGMENTS = 24;
   static final long MILLIS = 1_700_000_000_000L;
   static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
   static long index;
