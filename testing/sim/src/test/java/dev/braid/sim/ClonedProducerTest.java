@@ -43,7 +43,7 @@ class ClonedProducerTest {
   void withoutTheDigestAClonesSendPassesForADuplicate() throws ReflectiveOperationException {
     Runnable scenario =
         new Mutant()
-            .replace("client.core.producer.Outbox", "matches", code -> code.iconst_1().ireturn())
+            .replace("client.core.producer.SendQueue", "matches", code -> code.iconst_1().ireturn())
             .create(Scenario.class);
 
     assertThatThrownBy(scenario::run).hasMessageContaining("acknowledged to the second");
