@@ -22,4 +22,4 @@ Three small maps for each replica. A change is still one entry with the whole ca
 
 ## Test
 
-The script of this name.
+`CatalogTest`, and the script of this name.

@@ -227,11 +227,10 @@ public final class DeliveryManager {
     long now = context.nanos();
     boolean commit = now >= commitAt;
     commitAt = commit ? now + COMMIT_NANOS : commitAt;
-    var tended = frontier.takeTurnsToTend(); // The furthest behind chooses its helpers first.
     recalls.tick();
     frontier.takeTurns(gate::ask);
     frontier.active().forEach(it -> it.senders().forEach(SliceSender::watchWorker));
-    for (LaneDelivery delivery : tended) {
+    for (LaneDelivery delivery : frontier.takeTurnsToTend()) {
       gate.ask(delivery);
       gate.passIfStuck(delivery);
       surges.review(delivery);

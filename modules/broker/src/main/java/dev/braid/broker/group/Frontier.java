@@ -71,8 +71,8 @@ final class Frontier {
   }
 
   /**
-   * Those that this tick is to tend, the furthest behind first. With thousands, a tick of all would
-   * delay commits, and backlogs would then be read ever more slowly.
+   * Those that this tick is to tend, the furthest behind first, to choose its helpers. With
+   * thousands, a tick of all would delay commits, and backlogs would then be read ever more slowly.
    */
   Collection<LaneDelivery> takeTurnsToTend() {
     List<LaneDelivery> byWork = byWork();
