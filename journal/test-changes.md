@@ -1407,7 +1407,7 @@ No second reader has seen these:
 | `LastReleaseIT` | Rolls from fb4bf858 in format 5, and not from a5a6928b in format 4 | As strict: only the release and its format changed. Nothing now rolls real nodes from format 4, which the manual no longer offers |
 | Named producers' simulations | Since [nothing is presumed](unproved-rows.md), `SkippedRowsTest`, `ProvedDuplicatesTest`, `SpareNamesTest` and `DisagreeingCopiesTest` want "unproved" where they wanted a presumed duplicate, or "unknown" under `replaying`. The test of a copy of a copy wants its gap reported, and no longer filled in. The marked tests of two limits now assert the true answers. `copies/Replay.java` goes on past an unproved row | As strict where a row must not be confirmed, and `fresh-skip-is-presumed-stored` is stricter. `UNPROVED` no longer shows whether the node refused the row or acknowledged it, so that rests on one test's mark, and on `lone-skip-is-presumed-stored` with the released client. Three marked tests are weaker, by design: they no longer want a conflict across logs, a conflict in format 4, or a gap filled. The guide states each |
 | Second copies | The two marked tests of named-replay-stored-again are replaced by `NamesakesTest`, whose copies claim their names under real rules, and by a test that wants the exact answers for a dropped name. `quick-restore-stops-a-replay` also fails if a handled row is stored again, and tries one failing order too | Stricter, for what they cover. They do not cover [renamed-replay-stored-again](bugs/renamed-replay-stored-again.md) or [expired-replay-stored-again](bugs/expired-replay-stored-again.md), which have their own scripts |
-| Namesakes | `NamesakesTest.aNamesakeThatWasBehindStopsNobodyByGettingAhead` had both principals send equal rows, and wanted both stored, which is renamed-replay-stored-again. Its namesake now sends other rows, and `copiesUnderBothPrincipalsStoreNothingTwiceWhicheverIsAhead` has the equal ones. `ArchiveModelTest.aRestoreTellsOfAllThatItLeavesOut` now wants every message that was sent, in every scope, and not only the retained ones in one | Not yet checked |
+| Namesakes | `NamesakesTest.aNamesakeThatWasBehindStopsNobodyByGettingAhead` had both principals send equal rows, and wanted both stored, which is renamed-replay-stored-again. Its namesake now sends other rows, and `copiesUnderBothPrincipalsStoreNothingTwiceWhicheverIsAhead` has the equal ones. `ArchiveModelTest.aRestoreTellsOfAllThatItLeavesOut` now wants every message that was sent, in every scope, and not only the retained ones in one | **Second reader:** Stricter. The first keeps its assertion, and also wants no problem reported. Its old rows asserted the bug, and the new test wants each of them stored once. The archive's test now compares with what was sent, and not with another plan |
 | `starved-handler-has-no-standby` | It wanted exactly one standby, and could not set up without it. It now restarts, in turn, every other node to which the worker or its child has a stream. That is two restarts, so its call takes 60 s, not 40. With fb4bf858's client it still restarts the one standby, and ends with 1 | Stricter: one more restart, and the same verdict |
 | `clients/test`: standbys | It no longer wants a standby before the first call. In its place, in each language, a call that starves its client for good must be vouched for at one address, though the first seven vouchers are refused | Stricter: it starves a real worker, where the old one looked at a request |
 | `clients/test`: other vouchers | Its tests of a seek, of `unleased` and of a slow event loop stay, without `standby`. The second no longer wants a call under 100 ms vouched for, which only a standby needed. `late-starved-call-is-vouched-too-late` shows that case on real nodes | The seek's is as strict. The other two are weaker. The second passes for any slow call, and the third for a voucher that pauses for up to 1.5 s. Their scripts on real nodes held, once each: none of 28 late calls overlapped, nor any of 12 in `half-second-blocks-vouch-too-late` |
@@ -1418,9 +1418,9 @@ No second reader has seen these:
 - `LostLineageTest.aSurvivingChildLearnsWhereItsReopenedParentEnded` wanted one fix that was not built. Its successor has the same rollback, lets retention pass, and wants the parent itself to give its new end and stamps. `RetiredLaneTest` shows that a bookmark is then refused. **Second reader:** As strict in format 6, though no one test takes a bookmark through a real rollback. The old mark also stood for format 5, which keeps the bug, so `andInFormat5` is now marked. It, and a marked test in `LaterHistoryTest`, share the set-up of older tests, whose steps and assertions are unchanged.
 - The check's `restores` now wants health to be degraded once a newer folder's node has stopped, and then dismisses that folder, as an operator must. **Second reader:** Stricter. For node 5 the new fact cannot fail, since the killed leader is still down; but the dismissal fails unless the folder is listed. The same steps passed on real processes with no load.
 - `PledgeTest.assertThatNothingIsLost` read the topic, and only then listed the saved sends. So one that was saved during the read counted as lost, which a shift of 100 ms in an election brought out. It now lists them first, and reads again until no more have been saved. **Second reader:** As strict. Its last read must hold every send that was saved by the end of that read, which is the old assertion.
-- `LostLineageTest.andInFormat5` was marked, and wanted the descendants of a kept lane to be retired in format 5, which has no message for that. Its successor wants the lane listed and health degraded, raises the format, and then makes all the old assertions. A new marked test has the case that is left.
-- `LaterHistoryTest.andThoughTheDirectoryHasYetToListThatLeader` is unmarked, and otherwise unchanged. `RolledBackCatalogTest`'s set-up is parted into two methods, with the same steps.
-- `CopiesTest.aCopyOfFormat4ClaimsNothingBeforeItsForcedPromotion` was marked, and is deleted. Its mock node answered as the fixed one no longer does. `EndOfFormat4Test` asks real nodes about the same lane, with messages of format 4 and none later.
+- `LostLineageTest.andInFormat5` was marked, and wanted the descendants of a kept lane to be retired in format 5, which has no message for that. Its successor wants the lane listed and health degraded, raises the format, and then makes all the old assertions. A new marked test has the case that is left. **Second reader:** As strict for safety: the lane must still be listed before the raise. Weaker by design for retention: nothing now wants its descendants retired in format 5, and the lane's end and stamps are read only after the raise. [The bug's page](bugs/reopened-lane-expires-before-the-upgrade.md) states that cost.
+- `LaterHistoryTest.andThoughTheDirectoryHasYetToListThatLeader` is unmarked, and otherwise unchanged. `RolledBackCatalogTest`'s set-up is parted into two methods, with the same steps. **Second reader:** Stricter, since it must now pass. The parted set-up has the same steps, in the same order.
+- `CopiesTest.aCopyOfFormat4ClaimsNothingBeforeItsForcedPromotion` was marked, and is deleted. Its mock node answered as the fixed one no longer does. `EndOfFormat4Test` asks real nodes about the same lane, with messages of format 4 and none later. **Second reader:** As strict, in two halves. `EndOfFormat4Test` wants simulated nodes to give a date after the raise, which is later than any promotion in format 4. `CopiesTest.theLogsOwnDateGoesFirst` wants the client to use that date for the same lane. Only the bug's script joins the two.
 
 ## Surges
 
@@ -1432,5 +1432,5 @@ No second reader has seen these:
 
 ## Set-ups that raced
 
-- `SafeDefaultsIT.theLastMessageOfASlicedLaneIsNotDeleted` waited for a lag of zero, and then asserted that the lane was still in slices. They rejoin at about that moment, and once did so first. It now sends its backlog again until one view shows both. The last message, the deletion and the verdict are unchanged.
-- `OldFoldersIT` once failed when the release of its parked sub-key had an unknown outcome, which a lane's new leader gives for an old one's ticket. The change of leader was inferred, and not traced. It now repeats the release after that one answer, as an operator would. It must still get each parked message once, in order.
+- `SafeDefaultsIT.theLastMessageOfASlicedLaneIsNotDeleted` waited for a lag of zero, and then asserted that the lane was still in slices. They rejoin at about that moment, and once did so first. It now sends its backlog again until one view shows both. The last message, the deletion and the verdict are unchanged. **Second reader:** As strict. Only the set-up is repeated, and a lag that never ends still fails. As before, the slices may rejoin between that view and the last message, so a pass does not always show the sliced case.
+- `OldFoldersIT` once failed when the release of its parked sub-key had an unknown outcome, which a lane's new leader gives for an old one's ticket. The change of leader was inferred, and not traced. It now repeats the release after that one answer, as an operator would. It must still get each parked message once, in order. **Second reader:** As strict on what is delivered. It no longer fails on `EXPIRED`, which the guarantees allow; any other error still fails it, and a release that never succeeds fails the read that follows.
