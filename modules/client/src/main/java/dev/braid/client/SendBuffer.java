@@ -27,6 +27,9 @@ final class SendBuffer {
   /** Likewise, for the keys that are held back, so that no other waits behind them. */
   private final Map<Waiters.Waiter, PendingSend> pacedQueue = new LinkedHashMap<>();
 
+  /** Likewise for surges, which may find room that those keys do not. */
+  private final Map<Waiters.Waiter, PendingSend> surgesQueue = new LinkedHashMap<>();
+
   private long bytes;
   private long surgesBytes;
 
@@ -68,9 +71,12 @@ final class SendBuffer {
   void free(PendingSend send) {
     count(send, send.holdsRoom ? -send.bytes : 0);
     send.holdsRoom = false;
-    boolean surgesFirst = surgesBytes < limitBytes / RESERVE_DIVISOR;
-    serve(surgesFirst ? pacedQueue : queue);
-    serve(surgesFirst ? queue : pacedQueue);
+    if (surgesBytes < limitBytes / RESERVE_DIVISOR) {
+      serve(surgesQueue);
+    }
+    serve(queue);
+    serve(pacedQueue);
+    serve(surgesQueue);
   }
 
   private void count(PendingSend send, int change) {
@@ -81,7 +87,7 @@ final class SendBuffer {
   private void serve(Map<Waiters.Waiter, PendingSend> waiters) {
     while (bytes < limitBytes && !waiters.isEmpty()) {
       Waiters.Waiter next = waiters.keySet().iterator().next();
-      if (waiters == pacedQueue && !hasRoomFor(waiters.get(next))) {
+      if (waiters != queue && !hasRoomFor(waiters.get(next))) {
         return;
       }
       take(waiters.remove(next));
@@ -93,6 +99,8 @@ final class SendBuffer {
   void request(PendingSend send, Waiters.Waiter waiter) {
     if (hasRoomFor(send)) {
       take(send);
+    } else if (send.isSurge()) {
+      surgesQueue.put(waiter, send);
     } else {
       (mayUseReserve(send) ? queue : pacedQueue).put(waiter, send);
     }
@@ -101,10 +109,12 @@ final class SendBuffer {
   void withdraw(Waiters.Waiter waiter) {
     queue.remove(waiter);
     pacedQueue.remove(waiter);
+    surgesQueue.remove(waiter);
   }
 
   void wakeAll() {
     queue.keySet().forEach(Waiters.Waiter::wakeIfDue);
     pacedQueue.keySet().forEach(Waiters.Waiter::wakeIfDue);
+    surgesQueue.keySet().forEach(Waiters.Waiter::wakeIfDue);
   }
 }

@@ -36,7 +36,12 @@ final class WaitingSends {
     return line.isEmpty() || line.iterator().next() == send;
   }
 
+  /**
+   * It takes the class of those ahead, and so gets room after them. Or it could hold the room that
+   * they need, while it waits for them.
+   */
   void join(PendingSend send, Waiters.Waiter waiter) {
+    of(send.subKey).stream().findFirst().ifPresent(send::takeClassOf);
     lines.computeIfAbsent(send.subKey, unused -> new Line()).sends.put(send, waiter);
   }
 

@@ -144,6 +144,40 @@ class QuietFirstTest {
   }
 
   @Test
+  void aSurgeThatWaitsForRoomGetsItsEighthAheadOfOtherKeys() throws InterruptedException {
+    producer = wire.connect(ProducerOptions.DEFAULT.withBufferBytes(1 << 20));
+    send("sale", 100);
+    Thread others = startAndSeeItWait(this::sendOtherKeysUntilClosed);
+    Thread sale = startAndSeeItWait(() -> sendOnly("sale", "one more"));
+    fake.runTasks();
+    acknowledgeUpTo(0);
+
+    sale.join();
+    assertThat(others.isAlive()).isTrue();
+    producer.abort();
+    others.join();
+  }
+
+  /** If the second got the only room, it would keep it while it waited for the first. */
+  @Test
+  void aKeyMayBeginToSurgeWhileItsSendsWaitForRoom() throws InterruptedException {
+    producer = wire.connect(ProducerOptions.DEFAULT.withBufferBytes(100));
+    wire.isUp = true;
+    IntStream.range(0, 38).forEach(i -> send("sale", 1));
+    sendOnly("sale", "takes the room");
+    Thread usual = startAndSeeItWait(() -> sendOnly("sale", "the fortieth"));
+    Thread surge = startAndSeeItWait(() -> sendOnly("sale", "one too many"));
+
+    fake.runTasks();
+    usual.join(20_000);
+    assertThat(usual.isAlive()).isFalse();
+    fake.runTasks();
+    surge.join();
+    fake.runTasks();
+    assertThat(wire.appended).endsWith("takes the room", "the fortieth", "one too many");
+  }
+
+  @Test
   void aBacklogFailsInOrderAndIsResentInOrder() {
     producer = wire.connect(ProducerOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)));
     for (int i = 0; i < 3_000; i++) {
@@ -204,11 +238,7 @@ class QuietFirstTest {
   @Test
   void aFlushWaitsForTheBacklogAndNotForLaterSends() throws InterruptedException {
     send("sale", 2_000);
-    Thread flusher = new Thread(producer::flush);
-    flusher.start();
-    while (flusher.getState() != Thread.State.TIMED_WAITING) {
-      Thread.onSpinWait();
-    }
+    Thread flusher = startAndSeeItWait(producer::flush);
     send("quiet", 1);
     send("sale", 3_000);
     acknowledgeUpTo(WINDOW - 1);
@@ -218,6 +248,24 @@ class QuietFirstTest {
 
     acknowledgeUpTo(2_000);
     flusher.join();
+  }
+
+  private static Thread startAndSeeItWait(Runnable task) {
+    Thread thread = new Thread(task);
+    thread.start();
+    while (thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+    return thread;
+  }
+
+  private void sendOtherKeysUntilClosed() {
+    assertThatExceptionOfType(SendException.class)
+        .isThrownBy(() -> IntStream.range(0, 10_000).forEach(i -> sendOnly("other" + i, "paid")));
+  }
+
+  private void sendOnly(String key, String value) {
+    var unused = producer.send(Message.of(key, "order", value.getBytes(UTF_8)));
   }
 
   private Producer connectWithBuffer(long bytes) {

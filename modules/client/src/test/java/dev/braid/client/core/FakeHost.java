@@ -9,10 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A host on which only the test sets the clock, runs tasks and timers, and answers connections. */
 public final class FakeHost implements Loop, Connection {
-  public final Queue<Runnable> tasks = new ArrayDeque<>();
+  public final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   public final Queue<Runnable> timers = new ArrayDeque<>();
   public final List<Connection.Listener> dialled = new ArrayList<>();
   public final List<Address> addresses = new ArrayList<>();

@@ -81,6 +81,11 @@ public abstract class Send extends IntrusiveList.Element {
   }
 
   /** Only before it is handed to the core. */
+  public final void takeClassOf(Send other) {
+    isSurge = other.isSurge;
+  }
+
+  /** Only before it is handed to the core. */
   public final void setDeadline(long nanos) {
     deadlineNanos = nanos;
   }
