@@ -8,7 +8,8 @@ package dev.braid.log;
  *     same on every node, for the life of a log
  * @param cacheBytes how much of the applied log a leader keeps in memory, for workers and slow
  *     followers
- * @param copyBytesPerSecond the pace at which a replica copies files from a peer
+ * @param copyBytesPerSecond the most that a replica copies from its peers. With no limit, it copies
+ *     as fast as it can without delaying commits
  * @param scrubBytesPerSecond the pace at which closed segments are reread for damage
  * @param trustDisk lets a restarted replica vote without waiting for its peers' word, so its log
  *     goes on even if another replica is down. That gain has not been measured. It is off because a
@@ -22,8 +23,12 @@ public record LogSettings(
     long copyBytesPerSecond,
     long scrubBytesPerSecond,
     boolean trustDisk) {
+  public static final long NO_LIMIT = Long.MAX_VALUE;
+
   public static final LogSettings DEFAULT =
-      new LogSettings(64 << 20, 32_768, 4 << 20, 100 << 20, 4 << 20, false);
+      new LogSettings(64 << 20, 32_768, 4 << 20, NO_LIMIT, 4 << 20, false);
+
+  private static final long USUAL_PACE = 100 << 20;
 
   /** Places in a segment are ints, and its last entry may run some way past its size. */
   private static final int MOST_SEGMENT_BYTES = 1 << 30;
@@ -32,5 +37,10 @@ public record LogSettings(
     if (segmentBytes > MOST_SEGMENT_BYTES) {
       throw new IllegalArgumentException("segment-bytes must be 1GiB or less");
     }
+  }
+
+  /** What compactions and catch-ups take a share of. Unlike copies, they keep a fixed pace. */
+  public long paceBytesPerSecond() {
+    return copyBytesPerSecond == NO_LIMIT ? USUAL_PACE : copyBytesPerSecond;
   }
 }

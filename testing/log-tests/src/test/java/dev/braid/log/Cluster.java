@@ -55,6 +55,7 @@ final class Cluster {
   /** Zeros that the state machine adds to its state. */
   int statePadding;
 
+  int bodyBytes = Node.BODY_BYTES;
   long acknowledged;
   long longestStallNanos;
   private long acknowledgedAt;

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** A machine with one replica, whose state is the list of the numbers that it has applied. */
 final class Node implements StateMachine {
@@ -120,6 +121,18 @@ final class Node implements StateMachine {
         });
   }
 
+  /** The same, for files too large to compare whole. */
+  Map<String, Integer> checksums() {
+    Map<String, Integer> sums = new TreeMap<>();
+    return read(
+        files -> {
+          Segment.indexedIn(files).stream()
+              .flatMap(it -> Stream.of(it.logFile(), it.indexFile()))
+              .forEach(name -> sums.put(name, Arrays.hashCode(files.readAll(name).orElse(null))));
+          return sums;
+        });
+  }
+
   /** Looks at its folder as it is now. */
   <T> T read(Function<Files, T> task) {
     return task.apply((Files) disk.open(FOLDER));
@@ -185,7 +198,7 @@ final class Node implements StateMachine {
       proposed = cluster.nextProposal();
       if (proposed != 0) {
         replica.propose(
-            ByteWriter.holding(ByteBuffer.allocate(BODY_BYTES).putLong(proposed).array()));
+            ByteWriter.holding(ByteBuffer.allocate(cluster.bodyBytes).putLong(proposed).array()));
       }
     }
   }

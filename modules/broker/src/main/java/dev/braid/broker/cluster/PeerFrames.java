@@ -7,11 +7,13 @@ import dev.braid.protocol.codec.ByteWriter;
 final class PeerFrames {
   private PeerFrames() {}
 
-  /** Only entries, which never change, stay where they are. */
+  /** Only entries and chunks of files, which never change, stay where they are. */
   static ByteWriter of(PeerMessage message, int format) {
     ByteWriter frame = PeerMessage.CODEC.written(message, format);
-    boolean hasEntries =
-        message instanceof PeerMessage.OfLog it && it.message() instanceof LogMessage.Append;
-    return hasEntries ? frame : ByteWriter.holding(frame.finish());
+    boolean stays =
+        message instanceof PeerMessage.OfLog it
+            && (it.message() instanceof LogMessage.Append
+                || it.message() instanceof LogMessage.Chunk);
+    return stays ? frame : ByteWriter.holding(frame.finish());
   }
 }

@@ -318,11 +318,11 @@ public final class Compactor {
       }
       compacting = true;
       unfreedBytes += bytes;
-      // A quarter of a refill's pace, since every replica on the disk may be compacting at once.
+      // A quarter of the pace, since every replica on the disk may be compacting at once.
       new Compaction(
               replica,
               loop,
-              settings.copyBytesPerSecond() / 4,
+              settings.paceBytesPerSecond() / 4,
               plan.get(),
               it -> onCompacted(plan.get(), it))
           .start(this::isRetained);

@@ -103,7 +103,7 @@ final class Followers {
           frames -> {
             follower.loading = false;
             if (!frames.isEmpty() && first.frame() == null && canSpare(follower)) {
-              long rate = context.settings().copyBytesPerSecond();
+              long rate = context.settings().paceBytesPerSecond();
               long pause =
                   follower.catchUp.pauseNanos(frames, tail.last().index(), context.nanos(), rate);
               context.loop().schedule(pause, () -> send.accept(frames));

@@ -7,94 +7,138 @@ import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Folder;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
- * Copies one file from a peer, a chunk at a time and at a pace, and keeps it only if its checksum
- * is right. A peer whose copy is bad is told so, and the next one is asked.
+ * Streams one file from a peer, as opaque bytes, and keeps it only if its checksum is right. A peer
+ * whose copy is bad is told so.
  */
 final class Download {
   static final int CHUNK_BYTES = 256 << 10;
   static final long PATIENCE_NANOS = Clock.SECOND;
 
+  enum Outcome {
+    /** The file is durable under its name. */
+    COPIED,
+    BAD,
+    UNANSWERED
+  }
+
+  /** What one file's download hands on to the next. */
+  record Flow(ReplicaContext context, Folder folder, CopyPace pace, CopyWindow window) {}
+
   private final ReplicaContext context;
   private final Folder folder;
-  private final ArrayDeque<ReplicaId> sources;
+  private final CopyPace pace;
+  private final CopyWindow window;
+  private final List<ReplicaId> sources;
   private final Segment.Part part;
   private final String name;
   private final String draft;
-  private final Consumer<Boolean> done;
+  private final Consumer<Outcome> done;
   private final CRC32C checksum = new CRC32C();
 
   /** Null unless each chunk is pieced together from all the copies. */
   private final ChunkVote vote;
 
-  private long at;
+  /** When each chunk was asked for, of those that are not yet synced. */
+  private final ArrayDeque<Long> askedAt = new ArrayDeque<>();
 
-  /** 0 while no answer is due. */
-  private long askedAt;
+  /** The chunks that have overtaken another, by number. */
+  private final Map<Long, byte[]> early = new HashMap<>();
 
+  /** Counts of chunks, as are the next three. An empty file has one. */
+  private final long chunks;
+
+  private long asked;
+  private long written;
+  private long synced;
+
+  private long silentSince;
+  private long mayAskAt;
+  private boolean urgent;
+  private boolean pausing;
+  private boolean syncing;
   private boolean over;
 
-  /** Calls back with true once the file is durable under {@code name}. */
-  Download(
-      ReplicaContext context,
-      Folder folder,
-      List<ReplicaId> sources,
-      Segment.Part part,
-      String name,
-      Consumer<Boolean> done) {
-    this(context, folder, sources, part, name, null, done);
+  Download(Flow flow, ReplicaId source, Segment.Part part, String name, Consumer<Outcome> done) {
+    this(flow, List.of(source), part, name, null, done);
   }
 
   /** Mends a file of which every copy is damaged, this replica's too, but each in other places. */
   static Download byMajority(
-      ReplicaContext context,
-      Folder folder,
-      List<ReplicaId> peers,
-      Segment.Part part,
-      Consumer<Boolean> done) {
-    return new Download(
-        context,
-        folder,
-        peers,
-        part,
-        part.name(),
-        new ChunkVote(peers.size() + 1, context.host().random()),
-        done);
+      Flow flow, List<ReplicaId> peers, Segment.Part part, Consumer<Outcome> done) {
+    var vote = new ChunkVote(peers.size() + 1, flow.context.host().random());
+    return new Download(flow, peers, part, part.name(), vote, done);
   }
 
   private Download(
-      ReplicaContext context,
-      Folder folder,
+      Flow flow,
       List<ReplicaId> sources,
       Segment.Part part,
       String name,
       ChunkVote vote,
-      Consumer<Boolean> done) {
-    this.vote = vote;
-    this.context = context;
-    this.folder = folder;
-    this.sources = new ArrayDeque<>(sources);
+      Consumer<Outcome> done) {
+    this.context = flow.context;
+    this.folder = flow.folder;
+    this.pace = flow.pace;
+    this.window = flow.window;
+    this.sources = sources;
     this.part = part;
     this.name = name;
     this.draft = name + ".draft";
+    this.vote = vote;
     this.done = done;
-    ask();
+    this.chunks = Math.max(1, Math.ceilDiv(part.bytes(), CHUNK_BYTES));
+    this.mayAskAt = context.nanos();
+    askForMore();
+  }
+
+  long unwrittenBytes() {
+    return Math.max(0, part.bytes() - written * CHUNK_BYTES);
+  }
+
+  private int lengthOf(long chunk) {
+    return (int) Math.min(CHUNK_BYTES, part.bytes() - chunk * CHUNK_BYTES);
+  }
+
+  private void askForMore() {
+    int mostUnanswered = vote == null ? CopyWindow.MOST_UNANSWERED : 1;
+    while (!over
+        && asked < chunks
+        && asked - synced < window.chunks()
+        && asked - written < mostUnanswered) {
+      if (context.nanos() < mayAskAt) {
+        pause();
+        return;
+      }
+      ask();
+    }
+  }
+
+  private void pause() {
+    if (!pausing) {
+      pausing = true;
+      context.loop().schedule(mayAskAt - context.nanos(), this::resume);
+    }
+  }
+
+  private void resume() {
+    pausing = false;
+    askForMore();
   }
 
   private void ask() {
-    if (over) {
-      return;
-    }
-    askedAt = context.nanos();
-    var fetch = new LogMessage.FetchChunk(part.segment(), part.name(), at);
-    if (vote == null) {
-      context.send(sources.element(), fetch);
-    } else {
-      sources.forEach(source -> context.send(source, fetch));
+    silentSince = asked == written ? context.nanos() : silentSince;
+    askedAt.add(context.nanos());
+    mayAskAt = urgent ? context.nanos() : pace.charge(lengthOf(asked));
+    var fetch = new LogMessage.FetchChunk(part.segment(), part.name(), asked++ * CHUNK_BYTES);
+    sources.forEach(source -> context.send(source, fetch));
+    if (vote != null) {
       folder.read(
           files -> FileServer.readChunk(files, fetch, part.bytes()),
           own ->
@@ -103,73 +147,112 @@ final class Download {
   }
 
   void onChunk(ReplicaId from, LogMessage.Chunk chunk) {
+    long number = chunk.at() / CHUNK_BYTES;
     if (over
-        || askedAt == 0
-        || (vote == null && !from.equals(sources.element()))
+        || (vote == null && !sources.contains(from))
         || !chunk.file().equals(part.name())
-        || chunk.at() != at) {
+        || chunk.at() != number * CHUNK_BYTES
+        || number < written
+        || number >= asked) {
+      return;
+    } else if (vote != null) {
+      vote.add(from, chunk.bytes()).ifPresent(bytes -> take(number, bytes));
       return;
     }
-    if (vote == null) {
-      write(chunk.bytes(), chunk.urgent());
-    } else {
-      vote.add(from, chunk.bytes()).ifPresent(bytes -> write(bytes, false));
+    urgent = chunk.urgent();
+    if (urgent) {
+      pace.lift();
+      mayAskAt = context.nanos();
     }
+    take(number, chunk.bytes());
   }
 
-  private void write(byte[] bytes, boolean urgent) {
-    long paceNanos = bytes.length * Clock.SECOND / context.settings().copyBytesPerSecond();
-    long nextAt = askedAt + (urgent ? 0 : paceNanos);
-    askedAt = 0;
-    folder.write(draft, at, bytes);
-    checksum.update(bytes);
-    at += bytes.length;
-    if (bytes.length > 0 && at < part.bytes()) {
-      // A sync for each chunk, so that the log's own syncs never queue behind a large one.
-      onceSynced(nextAt, this::ask);
-    } else if (at == part.bytes() && (int) checksum.getValue() == part.checksum()) {
-      folder.rename(draft, name);
-      onceSynced(nextAt, () -> finish(true)); // The next file keeps the pace too.
-    } else if (vote == null) {
+  private void take(long number, byte[] bytes) {
+    if (bytes.length != lengthOf(number)) {
       onBadCopy();
+      return;
+    }
+    silentSince = context.nanos();
+    early.put(number, bytes);
+    while (early.containsKey(written)) {
+      byte[] next = early.remove(written);
+      folder.write(draft, written++ * CHUNK_BYTES, next);
+      checksum.update(next);
+    }
+    if (written < chunks) {
+      syncIfIdle();
+      askForMore();
+    } else if ((int) checksum.getValue() == part.checksum()) {
+      folder.rename(draft, name);
+      folder.sync(this::onDurable);
     } else {
-      finish(false);
+      onBadCopy();
     }
   }
 
-  private void onceSynced(long notBefore, Runnable next) {
-    folder.sync(() -> context.loop().schedule(Math.max(0, notBefore - context.nanos()), next));
+  /** All that arrives during one sync shares the next. */
+  private void syncIfIdle() {
+    if (!over && !syncing && synced < written && written < chunks) {
+      syncing = true;
+      long upTo = written;
+      long began = context.nanos();
+      folder.sync(() -> onSynced(upTo, began));
+    }
+  }
+
+  private void onSynced(long upTo, long began) {
+    syncing = false;
+    window.onSynced(context.nanos() - began, context.nanos() - askedAt.element());
+    for (; synced < upTo; synced++) {
+      askedAt.remove();
+    }
+    syncIfIdle();
+    askForMore();
+  }
+
+  private void onDurable() {
+    if (!over) {
+      // Or else a copy would push all that is in use out of the page cache.
+      folder.evict(name, 0, Long.MAX_VALUE);
+      // The next file keeps the pace too.
+      long pause = Math.max(0, mayAskAt - context.nanos());
+      context.loop().schedule(pause, () -> finish(Outcome.COPIED));
+    }
   }
 
   private void onBadCopy() {
-    context.send(sources.remove(), new LogMessage.BadFile(part));
-    if (sources.isEmpty()) {
-      finish(false);
-    } else {
-      folder.delete(draft);
-      checksum.reset();
-      at = 0;
-      ask();
+    if (vote == null) {
+      context.send(sources.getFirst(), new LogMessage.BadFile(part));
     }
+    finish(Outcome.BAD);
   }
 
   void tick() {
-    if (askedAt != 0 && context.nanos() - askedAt > PATIENCE_NANOS) {
-      finish(false);
+    if (written < asked && context.nanos() - silentSince > PATIENCE_NANOS) {
+      finish(Outcome.UNANSWERED);
     }
   }
 
+  /** Its folder may be closing, so the draft is left to the next recovery. */
   void cancel() {
     over = true;
   }
 
-  private void finish(boolean copied) {
+  /** Ends it, and calls nobody back. */
+  void abandon() {
     if (!over) {
       over = true;
-      if (!copied) {
-        folder.delete(draft);
+      folder.delete(draft);
+    }
+  }
+
+  private void finish(Outcome outcome) {
+    if (!over) {
+      if (outcome != Outcome.COPIED) {
+        abandon();
       }
-      done.accept(copied);
+      over = true;
+      done.accept(outcome);
     }
   }
 }

@@ -187,9 +187,10 @@ final class Scrubber {
     Optional<Segment> segment = Segment.find(archive.latest().segments(), number);
     Set<Segment.Part> damaged = Set.copyOf(segment.map(toReplace::get).orElse(Set.of()));
     ReplicaId source = peers.get(attempts % peers.size());
+    CopyWindow window = new CopyWindow(machine.bufferBytes(CopyWindow.MOST_BYTES));
     repair =
         new SegmentRepair(
-            context,
+            new Download.Flow(context, archive.folder(), new CopyPace(context), window),
             archive,
             source,
             // Once each peer has been tried alone.

@@ -19,6 +19,7 @@ import java.util.function.ToLongBiFunction;
  */
 final class SegmentRepair {
   private final ReplicaContext context;
+  private final Download.Flow flow;
   private final Archive archive;
   private final ReplicaId source;
 
@@ -42,7 +43,7 @@ final class SegmentRepair {
   private Download download;
 
   SegmentRepair(
-      ReplicaContext context,
+      Download.Flow flow,
       Archive archive,
       ReplicaId source,
       List<ReplicaId> donors,
@@ -51,7 +52,8 @@ final class SegmentRepair {
       RewriteBudget budget,
       ToLongBiFunction<List<Segment>, List<Segment>> room,
       Consumer<Boolean> done) {
-    this.context = context;
+    this.flow = flow;
+    this.context = flow.context();
     this.archive = archive;
     this.source = source;
     this.donors = donors;
@@ -126,9 +128,9 @@ final class SegmentRepair {
       swap.commit(this::end);
       return;
     }
-    Consumer<Boolean> onEnded =
-        copied -> {
-          if (copied) {
+    Consumer<Download.Outcome> onEnded =
+        outcome -> {
+          if (outcome == Download.Outcome.COPIED) {
             fetchNext();
           } else {
             swap.abandon();
@@ -137,16 +139,17 @@ final class SegmentRepair {
         };
     download =
         new Download(
-            context,
-            archive.folder(),
-            List.of(source),
+            flow,
+            source,
             part,
             part.name(),
-            copied -> {
-              if (!copied && !donors.isEmpty() && damaged.contains(part)) {
-                download = Download.byMajority(context, archive.folder(), donors, part, onEnded);
+            outcome -> {
+              if (outcome != Download.Outcome.COPIED
+                  && !donors.isEmpty()
+                  && damaged.contains(part)) {
+                download = Download.byMajority(flow, donors, part, onEnded);
               } else {
-                onEnded.accept(copied);
+                onEnded.accept(outcome);
               }
             });
   }

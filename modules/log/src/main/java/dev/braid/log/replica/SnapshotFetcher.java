@@ -10,16 +10,18 @@ import dev.braid.log.store.RewriteBudget;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Files;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Fetch the checkpoint, and delete what it no longer needs.
  *   <li>Fetch the segments that follow this replica's own, while all of them fit outside the disk's
  *       reserve. They get other names, so the old log is whole until the checkpoint replaces it.
+ *       Each other voter that has the same files sends some of them.
  *   <li>Check that those hold all that is retained of what they replace here.
  * </ol>
  *
@@ -43,16 +46,21 @@ import org.slf4j.LoggerFactory;
 final class SnapshotFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetcher.class);
 
-  /** A file to fetch or verify, and the disk space that this will take. */
-  private record Lack(Segment.Part part, long bytes) {}
-
   private final ReplicaContext context;
   private final ReplicaFolder folder;
   private final ReplicaId source;
   private final Optional<OpenLog> open;
   private final Predicate<Checkpoint> isWanted;
   private final Consumer<Optional<Checkpoint>> done;
-  private final ArrayDeque<Lack> lacking = new ArrayDeque<>();
+  private final long windowBytes;
+
+  /** The files that nobody is fetching yet, each with the disk space that it will take. */
+  private final SequencedMap<Segment.Part, Long> lacking = new LinkedHashMap<>();
+
+  private final List<SecondSource> seconds = new ArrayList<>();
+
+  /** The source's, and then the others'. None until it knows what is lacking. */
+  private final List<RefillStream> streams = new ArrayList<>();
 
   /** Null once the whole checkpoint is here. */
   private ByteWriter received = new ByteWriter();
@@ -70,10 +78,10 @@ final class SnapshotFetcher {
   /** Null unless it has deferred segments, and may use the reserve for the rest. */
   private RewriteBudget.Loan loan;
 
-  private Download download;
   private long plannedBytes;
   private long lackingBytes;
   private boolean outOfSpace;
+  private boolean verifying;
   private long giveUpAt;
   private boolean over;
 
@@ -83,12 +91,14 @@ final class SnapshotFetcher {
       ReplicaFolder folder,
       ReplicaId source,
       Optional<OpenLog> open,
+      long windowBytes,
       Predicate<Checkpoint> isWanted,
       Consumer<Optional<Checkpoint>> done) {
     this.context = context;
     this.folder = folder;
     this.source = source;
     this.open = open;
+    this.windowBytes = windowBytes;
     this.isWanted = isWanted;
     this.done = done;
     askForCheckpoint();
@@ -100,8 +110,12 @@ final class SnapshotFetcher {
   }
 
   void receive(ReplicaId from, LogMessage.Fetched answer) {
-    if (answer instanceof LogMessage.Chunk chunk && download != null) {
-      download.onChunk(from, chunk);
+    if (answer instanceof LogMessage.Chunk chunk) {
+      streams.forEach(it -> it.onChunk(from, chunk));
+    } else if (answer instanceof LogMessage.Segments list) {
+      if (seconds.stream().anyMatch(it -> it.hear(from, list))) {
+        fetchMore();
+      }
     } else if (answer instanceof LogMessage.Stalled && from.equals(source)) {
       stalled = true;
     } else if (answer instanceof LogMessage.CheckpointChunk chunk
@@ -158,8 +172,7 @@ final class SnapshotFetcher {
       // A fetched file was verified as it arrived. One under its own name has yet to be.
       if (sizes.getOrDefault(part.name() + Recovery.FETCHED, -1L) != part.bytes()) {
         boolean mayBeHere = sizes.getOrDefault(part.name(), -1L) == part.bytes();
-        lacking.add(new Lack(part, mayBeHere ? 0 : part.bytes()));
-        lackingBytes += lacking.getLast().bytes;
+        addLack(part, mayBeHere ? 0 : part.bytes());
       }
     }
     plannedBytes = lackingBytes;
@@ -168,35 +181,96 @@ final class SnapshotFetcher {
         .filter(name -> name.contains(Recovery.FETCHED) || (open.isEmpty() && Segment.isPart(name)))
         .filter(name -> !wanted.contains(name.replace(Recovery.FETCHED, "")))
         .forEach(folder.bulk::delete);
-    folder.bulk.sync(this::fetchNext);
+    folder.bulk.sync(this::begin);
+  }
+
+  private void addLack(Segment.Part part, long bytes) {
+    lacking.put(part, bytes);
+    lackingBytes += bytes;
+  }
+
+  private long takeLack(Segment.Part part) {
+    long bytes = lacking.remove(part);
+    lackingBytes -= bytes;
+    return bytes;
+  }
+
+  private void begin() {
+    if (over) {
+      return;
+    }
+    CopyPace pace = new CopyPace(context);
+    Supplier<Download.Flow> flows =
+        () -> new Download.Flow(context, folder.bulk, pace, new CopyWindow(windowBytes));
+    List<ReplicaId> sources = sources();
+    streams.add(new RefillStream(flows.get(), sources));
+    sources.stream().skip(1).forEach(it -> seconds.add(new SecondSource(flows.get(), it)));
+    seconds.forEach(it -> streams.add(it.stream));
+    fetchMore();
+  }
+
+  /** Gives a file to each stream that is idle. */
+  private void fetchMore() {
+    if (over || outOfSpace || verifying) {
+      return;
+    }
+    if (!streams.getFirst().isBusy()) {
+      fetchNext();
+    }
+    for (SecondSource second : seconds) {
+      if (!second.stream.isBusy() && loan == null && !outOfSpace && fits()) {
+        second.nextOf(lacking.keySet()).ifPresent(part -> fetchFrom(second, part));
+      }
+    }
   }
 
   private void fetchNext() {
-    if (over) {
-      return;
+    if (!lacking.isEmpty() && (loan != null || fits())) {
+      Segment.Part part = lacking.firstEntry().getKey();
+      var _ = takeLack(part);
+      streams.getFirst().fetch(part, this::onFetched);
+    } else if (streams.stream().anyMatch(RefillStream::isBusy)) {
+      return; // What follows is decided once that file has ended.
     } else if (lacking.isEmpty()) {
-      download = null;
+      verifying = true;
       verify();
-    } else if (loan != null || fits()) {
-      Lack next = lacking.remove();
-      lackingBytes -= next.bytes;
-      download = null;
-      folder.bulk.read(files -> isHere(files, next.part), here -> fetchUnless(here, next.part));
     } else if (stalled && open.filter(OpenLog::mayDeferSegments).isPresent() && defer(open.get())) {
       fetchNext();
     } else {
       context.marks().hit("log.refill_out_of_space");
       outOfSpace = true;
-      download = null;
       giveUpAt = context.nanos() + Download.PATIENCE_NANOS;
     }
+  }
+
+  private void onFetched(boolean fetched) {
+    if (fetched) {
+      fetchMore();
+    } else {
+      finish(Optional.empty());
+    }
+  }
+
+  /** A file that it fails to send is the source's next. */
+  private void fetchFrom(SecondSource second, Segment.Part part) {
+    long bytes = takeLack(part);
+    second.stream.fetch(
+        part,
+        fetched -> {
+          if (!fetched) {
+            second.onFailed(part);
+            addLack(part, bytes);
+            lacking.putFirst(part, bytes);
+          }
+          fetchMore();
+        });
   }
 
   /** Says whether the rest fits. It may have acknowledged part of the segment that it has open. */
   private boolean defer(OpenLog log) {
     int from = log.tail.openSegment() + (log.tail.openBytes() > 0 ? 1 : 0);
     long bytes =
-        lacking.stream().filter(it -> it.part.segment() < from).mapToLong(Lack::bytes).sum();
+        lacking.keySet().stream().filter(it -> it.segment() < from).mapToLong(lacking::get).sum();
     DiskSpace space = folder.space();
     RewriteBudget budget = log.machine.rewrites();
     boolean fits =
@@ -209,7 +283,7 @@ final class SnapshotFetcher {
     LOG.warn("log {}: catching up without the segments that do not fit here", context.log());
 
     deferredFrom = from;
-    lacking.removeIf(it -> it.part.segment() >= from);
+    lacking.keySet().removeIf(it -> it.segment() >= from);
     return true;
   }
 
@@ -230,32 +304,9 @@ final class SnapshotFetcher {
   private boolean fits() {
     DiskSpace space = folder.space();
     long repaid = open.map(it -> it.tail.openBytes()).orElse(0);
-    return lackingBytes <= space.availableBytes()
-        || (plannedBytes <= repaid && lackingBytes <= space.freeBytes() / 4);
-  }
-
-  /** It may be in this replica's tail, or have outlived a damaged checkpoint. */
-  private static boolean isHere(Files files, Segment.Part part) {
-    files.settle(part.name());
-    return files.size(part.name() + Recovery.FETCHED) < 0 && part.isIn(files, part.name());
-  }
-
-  private void fetchUnless(boolean here, Segment.Part part) {
-    if (over || here) {
-      fetchNext();
-      return;
-    }
-    Consumer<Boolean> onEnded =
-        copied -> {
-          if (copied) {
-            fetchNext();
-          } else {
-            finish(Optional.empty());
-          }
-        };
-    download =
-        new Download(
-            context, folder.bulk, sources(), part, part.name() + Recovery.FETCHED, onEnded);
+    long bytes = lackingBytes + streams.stream().mapToLong(RefillStream::unwrittenBytes).sum();
+    return bytes <= space.availableBytes()
+        || (plannedBytes <= repaid && bytes <= space.freeBytes() / 4);
   }
 
   /** Unless they have compacted it otherwise, the other voters have the same file. */
@@ -287,23 +338,24 @@ final class SnapshotFetcher {
   }
 
   void tick() {
-    if (download != null) {
-      download.tick();
-    } else if (context.nanos() > giveUpAt) {
+    streams.forEach(RefillStream::tick);
+    if (!over) {
+      seconds.forEach(it -> it.askIfDue(lacking));
+    }
+    if (context.nanos() > giveUpAt) {
       finish(Optional.empty());
     }
   }
 
   void cancel() {
     over = true;
-    if (download != null) {
-      download.cancel();
-    }
+    streams.forEach(it -> it.stop(Download::cancel));
   }
 
   private void finish(Optional<Checkpoint> result) {
     if (!over) {
-      cancel();
+      over = true;
+      streams.forEach(it -> it.stop(Download::abandon));
       result.ifPresent(it -> logSuccess(it.point().index()));
       if (loan != null) {
         loan.repay();

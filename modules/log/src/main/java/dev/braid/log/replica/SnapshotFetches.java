@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 final class SnapshotFetches {
   private final ReplicaContext context;
   private final ReplicaFolder folder;
-  private final Predicate<Checkpoint> isWanted;
+  private final StateMachine machine;
   private final Consumer<Checkpoint> onFetched;
 
   /** Null unless one is under way. */
@@ -21,17 +21,20 @@ final class SnapshotFetches {
   SnapshotFetches(
       ReplicaContext context,
       ReplicaFolder folder,
-      Predicate<Checkpoint> isWanted,
+      StateMachine machine,
       Consumer<Checkpoint> onFetched) {
     this.context = context;
     this.folder = folder;
-    this.isWanted = isWanted;
+    this.machine = machine;
     this.onFetched = onFetched;
   }
 
   void beginIfIdle(ReplicaId source, Optional<OpenLog> own) {
     if (fetcher == null) {
-      fetcher = new SnapshotFetcher(context, folder, source, own, isWanted, this::onEnded);
+      Predicate<Checkpoint> isWanted = it -> own.isEmpty() || own.get().lacks(it);
+      long windowBytes = machine.bufferBytes(CopyWindow.MOST_BYTES);
+      fetcher =
+          new SnapshotFetcher(context, folder, source, own, windowBytes, isWanted, this::onEnded);
     }
   }
 

@@ -25,7 +25,7 @@ class CatchUpTest {
     for (; sent < now / gap && now < 3 * AWAY; sent += batch.size()) {
       now +=
           MILLISECOND
-              + pace.pauseNanos(batch, now / gap, now, LogSettings.DEFAULT.copyBytesPerSecond());
+              + pace.pauseNanos(batch, now / gap, now, LogSettings.DEFAULT.paceBytesPerSecond());
     }
 
     assertThat(now - AWAY).isLessThan(AWAY);

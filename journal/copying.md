@@ -1,0 +1,55 @@
+# Copying a replica
+
+**Decision.** A copy streams files from both peers. Each stream has a window of chunks that are asked for and not yet synced, which grows while they pass quickly. No message changed, so it works in every format, and from nodes of the last release.
+
+## The problem
+
+With 8 GB on each node, fb4bf858 refilled a wiped node at 134 MB/s, and drained one at 57. At 520 GB that is one hour and two and a half, with two copies of each log meanwhile.
+`Download` asked for 256 KB, wrote it, synced, and only then asked for more. On this machine `dd` with a sync every 256 KB wrote 37 to 157 MB/s, and with one at the end 3,300. A limit of 100 MiB a second for each log came on top, and a drain fills one log at a time.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A connection for copies, and `sendfile` | The least CPU, but a new port of the cores, a new handshake and fence, and no gain under TLS. Not built |
+| The source pushes a whole file | It needs new messages, and credits to bound memory, which is a window again. Not built |
+| Chunks of one file from both peers | A wrong checksum would not say whose copy is bad. Not built |
+| A higher fixed limit | No one number suits both a local SSD and a cloud volume |
+| **Several requests in flight, and whole files from each peer** | Chosen |
+
+**One measure yields to everything.** A commit can wait behind a copy at the source's disk, on the connection that they share, or at the receiver's disk. The time from asking for a chunk to its sync covers all three.
+`CopyWindow` grows by a chunk at each sync while that is under 15 ms plus two of the quickest syncs, and otherwise shrinks by a quarter. One chunk is the old design, so a copy never starves. Sixteen is the most, and at most four are unanswered, since a connection between nodes drops what exceeds 4 MiB.
+
+**The second peer first lists its segments.** It is often the dead one, and it may have compacted differently. To try it blindly would cost most refills a second, and have it suspect files that it had yet to close.
+
+Files are opaque: a name, a size and a checksum. As before, each is renamed only once its checksum is right, and the checkpoint is installed last, so a power cut loses only the files that were under way. A finished file is dropped from the page cache.
+
+## What each change gave
+
+Single runs, under the first rule for the window (see the wrong guesses), with 3.2 GB on each node and 1,000 other messages a second. Four nodes at most and their clients had 11 cores of a machine that was shared with much other work. **The chosen design gave 389 and 699 in two refills,** so trust only the large ratios.
+
+| | refill, MB/s | other keys' worst second, ms | drain, MB/s | worst second |
+| --- | ---: | ---: | ---: | ---: |
+| fb4bf858 | 159 | 471 | | |
+| no limit, and nothing else | 253 | 40 | 123 | 1,044 |
+| … and both peers | 378 | 19 | | |
+| … or the window | 516 | 20 | 350 | 12 |
+| **both** | 389, 444, 699 | 30, 28, 21 | 258, 322 | 16, 143 |
+| … with 25 ms for 10 | 601 | 29 | | |
+| … never shrinking | 680 | 56 | 345 | 13 |
+| … with 64 chunks, and 8 unanswered | 436, never shrinking | 20 | 380 | 52 |
+| … keeping the page cache | 566 | 17 | 484 | 10 |
+
+The window is the gain. The second peer adds nothing measurable here, where all nodes share one disk and no wire. It is for machines whose source is the limit, which was not measured.
+Nor do these runs show that shrinking protects commits, since this disk is seldom the limit. `CopyTest` shows that in simulated time.
+
+## What is left
+
+[The paired runs](../docs/performance.md#copying-a-node) are well short of the roofline. Each byte passes through the heap and the loop at both ends, and the receiver has just started, so its code is cold. On three cores in all, the copy was bound by CPU: 286 MB/s beside 178, with other keys' worst second at 77 ms beside 31.
+A drain also pauses about 2 s for each log, while the new replica takes its open segment as entries, and is promoted. That does not grow with the data.
+
+## Wrong guesses
+
+- The window first allowed twice the quickest chunk, plus 10 ms. A stream that begins beside another takes that one's queue for the least, and doubles it. On a simulated link of 20 ms a chunk, two streams queued for 79 ms, and 139 with no shrinking at all. So only syncs are now allowed for. The price: over a link with a round trip of 15 ms, each stream keeps to one chunk.
+- An urgent chunk lifted the limit for one request, as before. With a window, the next request then paused the stream again, and `ThrottledRefillTest` failed.
+- The two peers were expected to send half each. They share one queue to the disk, so a small index file can take as long as the other's segment.

@@ -1,0 +1,40 @@
+package dev.braid.log.replica;
+
+import dev.braid.protocol.port.Clock;
+
+/**
+ * How many chunks a copy may have asked of one peer, and not yet synced. At the peer's disk, on the
+ * connection and at this disk, a commit waits behind those chunks at most. So the window grows
+ * while they pass quickly, and shrinks once they queue anywhere. See journal/copying.md.
+ */
+final class CopyWindow {
+  static final int MOST_BYTES = 16 * Download.CHUNK_BYTES;
+
+  /** A connection between nodes drops what exceeds 4 MiB, and the logs of both share it. */
+  static final int MOST_UNANSWERED = 4;
+
+  /**
+   * How long a chunk may take, besides its own sync and one that was under way. It is not reckoned
+   * from the quickest chunk, since each new stream would add to the queue that it found.
+   */
+  private static final long QUEUED_NANOS = 15 * Clock.MILLISECOND;
+
+  private final int mostChunks;
+  private int chunks = 1;
+  private long quickestSyncNanos = Long.MAX_VALUE;
+
+  CopyWindow(long mostBytes) {
+    this.mostChunks = Math.clamp(mostBytes / Download.CHUNK_BYTES, 1, Integer.MAX_VALUE);
+  }
+
+  int chunks() {
+    return chunks;
+  }
+
+  /** A sync took so long, and ended so long after the first of its chunks was asked for. */
+  void onSynced(long syncNanos, long chunkNanos) {
+    quickestSyncNanos = Math.min(quickestSyncNanos, syncNanos);
+    boolean queued = chunkNanos > 2 * quickestSyncNanos + QUEUED_NANOS;
+    chunks = Math.clamp(queued ? chunks * 3 / 4 : chunks + 1, 1, mostChunks);
+  }
+}
