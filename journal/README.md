@@ -25,6 +25,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A second site](mirror.md): watermarks for each source lane, roles in names, and groups placed by samples
 - [Getting messages out of a stopped node](export.md): what an export can prove, and what it only names
 - [Lost and full disks](lost-and-full-disks.md): two empty replicas, and a reserve that followers keep
+- [Copying a replica](copying.md): a window that yields to commits, from both peers
+- [When a replica moves](outages.md): large logs wait, moves are called off, and the controller leaves a lost zone at once
 - [Replacing a replica](membership.md): four voters and not two, and MicroRaft's ring
 - [Nodes that cannot reach each other](reachability.md)
 - [Stopping for small reasons](small-reasons.md): a blocked log, a quota, open files and names

@@ -45,7 +45,7 @@ Nor do these runs show that shrinking protects commits, since this disk is seldo
 
 ## What is left
 
-[The paired runs](../docs/performance.md#copying-a-node) are well short of the roofline. Each byte passes through the heap and the loop at both ends, and the receiver has just started, so its code is cold. On three cores in all, the copy was bound by CPU: 286 MB/s beside 178, with other keys' worst second at 77 ms beside 31.
+A copy is well short of the roofline. Each byte passes through the heap and the loop at both ends, and the receiver has just started, so its code is cold. On three cores in all, the copy was bound by CPU: 286 MB/s beside 178, with other keys' worst second at 77 ms beside 31.
 A drain also pauses about 2 s for each log, while the new replica takes its open segment as entries, and is promoted. That does not grow with the data.
 
 ## Wrong guesses

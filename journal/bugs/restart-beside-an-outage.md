@@ -23,7 +23,7 @@ These still stop:
 
 | Case | Why |
 | --- | --- |
-| Both nodes hold the controller, as in **any cluster of three** | Its log has nobody to hold a pledge. The attempt to do without was built, shipped and undone: it lost messages ([replaced-holder](replaced-holder.md), [pledge-leftovers](pledge-leftovers.md)). Nor can three replicas do it alone: B cannot tell that it has been replaced, so either it never is without its own consent, or it may clear an old copy |
+| Both nodes hold the controller, in **any cluster of three**. A larger one [replaces its voter](../outages.md#the-controller-does-not-wait) after 30 s; or from format 6, in about 3 s if its zone has failed | Its log has nobody to hold a pledge. The attempt to do without was built, shipped and undone: it lost messages ([replaced-holder](replaced-holder.md), [pledge-leftovers](pledge-leftovers.md)). Nor can three replicas do it alone: B cannot tell that it has been replaced, so either it never is without its own consent, or it may clear an old copy |
 | A goes down within about 3 s of C, or within 1 s of its own last start | There is no pledge yet. The time could be shortened, which was not tried, but not to nothing. With B cut off, A and C may or may not have saved a message before both lose power, and an old copy of A's disk looks the same in both cases |
 | Two of the controller's nodes restart while A is down, as when the whole cluster does | The controller may have lost a release, so it [releases every pledge](released-pledge-returns.md). So it does after one, if the third is not heard within 1 s, or if that one leads with no entry after its checkpoint |
 | The pledge tells of an entry that only its maker has, and that one is then lost | A may have acknowledged it, on a newer disk. It says whom it waits for, and a vouch ends that. Seed 2740 of 3e417c9b showed it, and `KnownStopsTest` has it |

@@ -56,6 +56,7 @@ public final class Controller implements StateMachine {
 
   private final NodeContext node;
   private final OpenCommands commands = new OpenCommands();
+  private final PlannedStops stops = new PlannedStops();
   private final Replica replica;
   private final Restarts restarts;
   private final Runnable onNews;
@@ -130,6 +131,10 @@ public final class Controller implements StateMachine {
 
   public boolean isLeading() {
     return leader != null;
+  }
+
+  public void noteIfStopping(PeerMessage.Heartbeat heartbeat) {
+    stops.hear(heartbeat, node.nanos());
   }
 
   /** Only while it leads. */
@@ -272,7 +277,8 @@ public final class Controller implements StateMachine {
   public void onLeading() {
     check(leader == null, "a term as leader ends before the next begins");
     leader =
-        new ControllerLeader(node, replica, metadata, receipts, restarts, foundingNodes.getAsInt());
+        new ControllerLeader(
+            node, replica, metadata, receipts, restarts, stops, foundingNodes.getAsInt());
     onNews.run();
   }
 

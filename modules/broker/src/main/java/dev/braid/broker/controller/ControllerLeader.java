@@ -72,6 +72,7 @@ final class ControllerLeader {
   private final LostChanges lostChanges;
   private final Hints hints;
   private final NodeUses uses;
+  private final Absences absences;
   private final LoadShares loadShares;
   private final StalledRepairs stalled = new StalledRepairs();
   private final CommandOrder order = new CommandOrder();
@@ -112,6 +113,7 @@ final class ControllerLeader {
       ClusterMetadata metadata,
       Receipts receipts,
       Restarts restarts,
+      PlannedStops stops,
       int foundingNodes) {
     this.foundingNodes = foundingNodes;
     this.restarts = restarts;
@@ -129,6 +131,7 @@ final class ControllerLeader {
     this.deletes = new GuardedDeletes(node, metadata, this::propose);
     this.held = new HeldAnswers(node.loop(), metadata, adoptions);
     this.liveness = new Liveness(metadata, node.nanos());
+    this.absences = new Absences(node, metadata, liveness, uses, stops);
     this.broadcast = new Broadcast(node, metadata, liveness);
   }
 
@@ -400,6 +403,10 @@ final class ControllerLeader {
   private List<Change> review() {
     long now = node.nanos();
     List<Change> changes = liveness.changes(now);
+    absences
+        .lostToTheController()
+        .filter(_ -> changes.isEmpty())
+        .ifPresent(it -> changes.addAll(placement(it, Set.of()).repairController()));
     if (!changes.isEmpty()) {
       return changes;
     }
@@ -407,9 +414,9 @@ final class ControllerLeader {
     news.addAll(refused.review(now));
     lostChanges.tellUnseenNodes();
     changes.addAll(adoptions.endedLeases());
-    Set<Integer> lost = liveness.lost(now, node.tuning().replaceAfterMillis() * Clock.MILLISECOND);
-    if (metadata.version() != tidyVersion || !lost.isEmpty() || stalled.hasAnyStalledLately()) {
-      changes.addAll(rearrange(lost));
+    boolean anyLost = !absences.lost().isEmpty();
+    if (metadata.version() != tidyVersion || anyLost || stalled.hasAnyStalledLately()) {
+      changes.addAll(rearrange(absences.review()));
     }
     return changes.isEmpty() ? shareWithAddedNodes() : changes;
   }
@@ -425,22 +432,24 @@ final class ControllerLeader {
       return List.of();
     }
     exchangeAt = now + EXCHANGE_NANOS;
-    return new Placement(metadata, node.tuning().logsPerNode(), Set.of(), Set.of(), stalled)
+    return placement(Absences.Verdict.ofLost(Set.of()), Set.of())
         .exchange(new ByteShares(node, metadata, uses).exchanges());
   }
 
+  private Placement placement(Absences.Verdict absent, Set<Integer> leaderless) {
+    return new Placement(metadata, node.tuning().logsPerNode(), absent, leaderless, stalled);
+  }
+
   /** It reads every log and lane, and with the same directory would come to the same answer. */
-  private List<Change> rearrange(Set<Integer> lost) {
+  private List<Change> rearrange(Absences.Verdict absent) {
+    Set<Integer> lost = absent.lost();
     Optional<PeerMessage.Rehome> move =
         Homes.nextMove(metadata, hints::messagesPerSecond, node.host().random());
     if (!liveness.isAnyCold(node.nanos())) {
       move.ifPresent(node.peers()::sendToLeader);
     }
     Set<Integer> leaderless = liveness.leaderless(node.nanos());
-    List<Change> changes =
-        new ArrayList<>(
-            new Placement(metadata, node.tuning().logsPerNode(), lost, leaderless, stalled)
-                .decide());
+    List<Change> changes = new ArrayList<>(placement(absent, leaderless).decide());
     boolean moving = !metadata.logs().stream().allMatch(LogInfo::isSettled);
     tidyVersion =
         move.isEmpty()

@@ -214,7 +214,7 @@ final class Liveness {
     return at != null && now - at < DOWN_NANOS;
   }
 
-  private long silenceOf(NodeStatus node, long now) {
+  long silenceOf(NodeStatus node, long now) {
     return now - roundTripAt.getOrDefault(node.id(), since);
   }
 }

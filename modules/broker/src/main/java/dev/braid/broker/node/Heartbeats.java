@@ -10,6 +10,7 @@ import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.NodeUse;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.controller.Controller;
+import dev.braid.broker.controller.PlannedStops;
 import dev.braid.broker.recovery.CatalogGate;
 import dev.braid.broker.replica.LogLoops;
 import dev.braid.broker.replica.LogNews;
@@ -37,6 +38,7 @@ final class Heartbeats {
   private final ControllerSearch search;
   private long beatAt;
   private boolean beatQueued;
+  private boolean stopping;
 
   Heartbeats(
       NodeContext node,
@@ -70,6 +72,14 @@ final class Heartbeats {
     }
   }
 
+  /** The node is being stopped on purpose, so the controller should wait for it. */
+  void onStopping() {
+    if (node.format().get() >= PlannedStops.FORMAT) {
+      stopping = true;
+      beatSoon();
+    }
+  }
+
   void beatTo(int peer) {
     compose(heartbeat -> node.peers().send(peer, heartbeat));
   }
@@ -83,6 +93,11 @@ final class Heartbeats {
   private void send(PeerMessage heartbeat) {
     Set<Integer> targets = new TreeSet<>(List.of(contact.leader()));
     gate.senders().forEach(targets::add);
+    if (stopping) {
+      metadata
+          .log(Ids.CONTROLLER_LOG)
+          .ifPresent(log -> log.replicas().forEach(it -> targets.add(it.node())));
+    }
     if (!contact.isAnswered()) {
       search.widen(heartbeat, targets);
     }
@@ -113,7 +128,8 @@ final class Heartbeats {
                     news.adopted(),
                     epochs,
                     Format.CURRENT,
-                    useWith(news))),
+                    useWith(news),
+                    stopping)),
         this::beatSoon);
   }
 
@@ -146,6 +162,7 @@ final class Heartbeats {
     if (!contact.isAnswered()) {
       search.passOnAddress(heartbeat);
     }
+    replicas.controller().ifPresent(it -> it.noteIfStopping(heartbeat));
     replicas
         .controller()
         .filter(Controller::isLeading)

@@ -32,12 +32,16 @@ class PlacementTest {
 
   @Test
   void aNodeFillsOneReplicaAtATime() {
-    assertThat(new Placement(metadata, 0, LOST, Set.of(), new StalledRepairs()).decide()).isEmpty();
+    assertThat(
+            new Placement(
+                    metadata, 0, Absences.Verdict.ofLost(LOST), Set.of(), new StalledRepairs())
+                .decide())
+        .isEmpty();
   }
 
   @Test
   void aLogWithNoLeaderHoldsUpNoOtherRepair() {
-    new Placement(metadata, 0, LOST, Set.of(1), new StalledRepairs())
+    new Placement(metadata, 0, Absences.Verdict.ofLost(LOST), Set.of(1), new StalledRepairs())
         .decide()
         .forEach(metadata::apply);
 
