@@ -59,5 +59,4 @@ None of these was traced or shown.
 
 - `ReliefTest.nothingMovesWhenEveryBrokerIsAsFull` fails on about one seed in six: a full log sheds to another.
 - With nodes that saw four cores, `PageTest`'s lanes twice failed to merge from 8 to 6 in two minutes. It passes on eight.
-- A partitioned copy that waits at its quota was 38 s behind while health passed. Only its copier's log named the quota.
 - fb4bf858's TypeScript client once overlapped a blocked call on today's nodes, after two kills. It was not tried on its own release's.

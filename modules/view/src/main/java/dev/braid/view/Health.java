@@ -83,6 +83,7 @@ public record Health(
     now.reports.forEach(report -> checkReplicas(report, problems));
     now.reports.forEach(report -> checkClock(report, problems));
     problems.addAll(notices(now, true));
+    problems.addAll(PartitionNotes.problems(now));
 
     Status status = problems.isEmpty() ? Status.HEALTHY : Status.DEGRADED;
     if (!isFounded || logs.stream().anyMatch(log -> log.leader == null)) {

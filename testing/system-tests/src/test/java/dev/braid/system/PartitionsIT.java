@@ -74,12 +74,7 @@ class PartitionsIT {
       List<Future<?>> runs = new ArrayList<>();
       try {
         for (int i = 0; i < 2; i++) {
-          runs.add(
-              threads.submit(
-                  () -> {
-                    Partitions.run(copiers, stop);
-                    return null;
-                  }));
+          runs.add(threads.submit(() -> copyUntil(copiers, stop)));
         }
         requireWhole("first", Partitioner.SUB_KEY, this::sendThroughSealsAndAKill);
         Wait.until(() -> assertThat(notes()).contains("with 2 copiers"));
@@ -94,6 +89,38 @@ class PartitionsIT {
         run.get();
       }
     }
+  }
+
+  @Test
+  void aCopyThatWaitsAtItsQuotaIsAProblemUntilItHasCaughtUp() throws Exception {
+    cluster.start(1, Map.of());
+    cluster.admin.createTopic("pay", 1, KEPT);
+    cluster.admin.createPartitions("pay", 1, Partitioner.KEY);
+    cluster.admin.alterTopic(COPY, KEPT.withQuotaBytes(1));
+    var stop = new CompletableFuture<Void>();
+    try (var threads = Executors.newCachedThreadPool()) {
+      var _ = threads.submit(() -> copyUntil(cluster.braid, stop));
+      try {
+        long partition = lanesOf(COPY).getFirst().id();
+        send();
+        Wait.until(() -> assertThat(cluster.admin.locateTimes(partition, 0, 0).end()).isPositive());
+        send();
+        Wait.until(
+            () ->
+                assertThat(Health.of(cluster.snapshot()).problems())
+                    .anyMatch(it -> it.startsWith(COPY) && it.contains("at its quota")));
+        cluster.admin.alterTopic(COPY, KEPT);
+        cluster.awaitHealthy();
+      } finally {
+        stop.complete(null);
+      }
+    }
+  }
+
+  private static Void copyUntil(Braid braid, CompletableFuture<Void> stop)
+      throws InterruptedException {
+    Partitions.run(braid, stop);
+    return null;
   }
 
   /** Once every node has read the new rules. */
