@@ -61,6 +61,11 @@ public final class GatewayProducer {
     return router.topicId();
   }
 
+  /** That of the topic's settings, once it has started. */
+  public String subKeyHeader() {
+    return router.subKeyHeader();
+  }
+
   /**
    * What its sends must be made with. Unless it is a session's, an alias changes it at the start.
    */

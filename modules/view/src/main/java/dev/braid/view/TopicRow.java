@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param partial whether some of its lanes were not reported, so that there may be more messages
  * @param owner null if it has none
+ * @param subKeyHeader null unless it names one
  */
 public record TopicRow(
     String name,
@@ -24,7 +25,8 @@ public record TopicRow(
     Long quotaBytes,
     boolean splitting,
     List<String> groups,
-    String owner) {
+    String owner,
+    String subKeyHeader) {
 
   public static TopicRow of(Snapshot now, TopicInfo topic) {
     List<OfLane> lanes =
@@ -42,7 +44,8 @@ public record TopicRow(
         limit(settings.quotaBytes()),
         settings.splitting(),
         now.groupsOf(topic).map(GroupInfo::name).toList(),
-        topic.owner().isEmpty() ? null : topic.owner());
+        topic.owner().isEmpty() ? null : topic.owner(),
+        settings.subKeyHeader().isEmpty() ? null : settings.subKeyHeader());
   }
 
   private static Long limit(long bytes) {
@@ -65,6 +68,9 @@ public record TopicRow(
             .left("QUOTA", row -> row.quotaBytes == null ? null : Units.bytes(row.quotaBytes))
             .left("SPLITTING", row -> row.splitting ? "on" : "off")
             .left("GROUPS", TopicRow::groups);
+    if (topics.stream().anyMatch(row -> row.subKeyHeader != null)) {
+      table = table.left("SUB-KEY HEADER", TopicRow::subKeyHeader);
+    }
     boolean anyIsOwned = topics.stream().anyMatch(row -> row.owner != null);
     return (anyIsOwned ? table.left("OWNER", TopicRow::owner) : table).toString();
   }

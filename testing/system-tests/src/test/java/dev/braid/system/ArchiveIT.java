@@ -125,7 +125,7 @@ class ArchiveIT {
     release = new Release(folder);
     cluster.start(1, Map.of());
     release.environment.put("BRAID_SEEDS", cluster.seeds());
-    TopicSettings settings = BRIEF.withQuotaBytes(1 << 30);
+    TopicSettings settings = BRIEF.withQuotaBytes(1 << 30).withSubKeyHeader("order-id");
     cluster.admin.createTopic("pay", 2, settings);
     cluster.admin.ensureGroup("pay", "audit", GroupSettings.DEFAULT.withStrict(false));
     cluster.admin.ensureGroup("pay", "ledger", GroupSettings.DEFAULT);

@@ -142,8 +142,8 @@ class MirrorIT {
     for (TestCluster site : List.of(east, west)) {
       credentials.put(site, site.startSecure(1, Map.of()).client(Authority.ADMIN).toAbsolutePath());
     }
-    TopicSettings settings = BY_HAND.withQuotaBytes(1 << 30);
-    east.admin.createTopic("pay", 2, BY_HAND);
+    TopicSettings settings = BY_HAND.withQuotaBytes(1 << 30).withSubKeyHeader("order-id");
+    east.admin.createTopic("pay", 2, BY_HAND.withSubKeyHeader("order-id"));
     east.admin.ensureGroup("pay", "audit", GroupSettings.DEFAULT.withStrict(false));
     east.admin.ensureGroup("pay", "ledger", GroupSettings.DEFAULT);
     east.admin.limitGroup("pay", "audit", Optional.of(Duration.ofDays(3)));

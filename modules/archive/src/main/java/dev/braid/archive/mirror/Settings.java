@@ -5,6 +5,7 @@ import dev.braid.client.BraidException;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.RetentionHold;
+import dev.braid.protocol.model.TopicChanges;
 import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +36,8 @@ final class Settings {
     SiteTopic source = pairing.source();
     SiteTopic standby = pairing.standby();
     Settings it = new Settings(source, standby);
-    if (!source.topic().settings().equals(standby.topic().settings())) {
+    if (!TopicChanges.to(source.topic().settings())
+        .equals(TopicChanges.to(standby.topic().settings()))) {
       it.changes.add(() -> it.admin.alterTopic(it.topic, source.topic().settings()));
     }
     List<String> followed = source.groups().stream().map(GroupInfo::name).toList();

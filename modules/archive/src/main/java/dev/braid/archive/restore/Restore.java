@@ -54,7 +54,8 @@ public final class Restore {
           "another restore is under way, or was cut short. If none is running, delete topic "
               + draft);
     }
-    admin.createTopic(draft, state.startingLanes(), KEEP_ALL);
+    admin.createTopic(
+        draft, state.startingLanes(), KEEP_ALL.withSubKeyHeader(state.settings().subKeyHeader()));
     TopicInfo topic = admin.cluster().topic(draft).orElseThrow();
     try {
       fill(new Importer(admin, topic, plan.cuts()), progress);

@@ -94,7 +94,8 @@ public final class Routing {
             ? toTopic(topic.id())
             : new Routes(List.of(), List.of(), toSampleOf(worker, NodeRanking.MIN_SAMPLE));
     return new Result.TopicMap(
-        metadata.clusterId(), topic.id(), groups, topic.startingLanes(), routes);
+            metadata.clusterId(), topic.id(), groups, topic.startingLanes(), routes)
+        .withSubKeyHeader(topic.settings().subKeyHeader());
   }
 
   /** Who leads, according to that replica; or to the metadata, if that knows a later term. */

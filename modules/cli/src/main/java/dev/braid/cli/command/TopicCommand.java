@@ -94,9 +94,18 @@ final class TopicCommand {
               defaultValue = "8",
               description = "The lanes that it starts with, and merges back to. Default: 8")
           int lanes,
+      @Option(
+              names = "--sub-key-header",
+              paramLabel = "NAME",
+              defaultValue = "",
+              description =
+                  "The header in which Kafka producers give the sub-key, for life. Default:"
+                      + " braid-sub-key")
+          String subKeyHeader,
       @Mixin Changes changes,
       @Mixin ClusterOptions cluster) {
-    TopicSettings settings = changes.given().applyTo(TopicSettings.DEFAULT);
+    TopicSettings settings =
+        changes.given().applyTo(TopicSettings.DEFAULT.withSubKeyHeader(subKeyHeader));
     cluster.change(admin -> admin.createTopic(topic, lanes, settings), "Created " + topic + ".");
   }
 

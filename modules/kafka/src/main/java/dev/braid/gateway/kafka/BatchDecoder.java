@@ -40,7 +40,8 @@ final class BatchDecoder {
   }
 
   /** Each message is packed at once, since a map of headers takes many times their bytes. */
-  <T> List<T> decode(KafkaBatch batch, Function<Message, T> pack) throws Rejection {
+  <T> List<T> decode(KafkaBatch batch, String subKeyHeader, Function<Message, T> pack)
+      throws Rejection {
     if (batch.packed() == null) {
       throw Rejection.tooLarge(
           "a request may have %d bytes, and a record %d"
@@ -58,7 +59,7 @@ final class BatchDecoder {
       spend((long) batch.count() * RECORD_OVERHEAD_BYTES);
       List<T> messages = new ArrayList<>(batch.count());
       for (int i = 0; i < batch.count(); i++) {
-        messages.add(pack.apply(readRecord(in, spread + i)));
+        messages.add(pack.apply(readRecord(in, subKeyHeader, spread + i)));
       }
       if (in.hasRemaining()) {
         throw Rejection.invalid("the batch has more than its " + batch.count() + " records");
@@ -77,13 +78,13 @@ final class BatchDecoder {
     return unpacked;
   }
 
-  private Message readRecord(ByteBuffer in, long spread) throws Rejection {
+  private Message readRecord(ByteBuffer in, String subKeyHeader, long spread) throws Rejection {
     int length = ByteUtils.readVarint(in);
     int start = in.position();
     in.get(); // Attributes.
     ByteUtils.readVarlong(in); // Timestamp.
     ByteUtils.readVarint(in); // Offset.
-    MessageBuilder message = new MessageBuilder(readBytes(in), readBytes(in));
+    MessageBuilder message = new MessageBuilder(readBytes(in), readBytes(in), subKeyHeader);
     int headers = ByteUtils.readVarint(in);
     if (headers < 0) {
       throw Rejection.invalid("a record declares " + headers + " headers");

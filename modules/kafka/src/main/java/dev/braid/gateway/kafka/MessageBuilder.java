@@ -23,6 +23,8 @@ final class MessageBuilder {
   private static final byte[] EMPTY = new byte[0];
   private static final char NOT_UTF_8 = 0xFFFD;
 
+  private final String subKeyHeader;
+
   // Each is null if the record has none.
   private final byte[] key;
   private final byte[] value;
@@ -35,7 +37,11 @@ final class MessageBuilder {
   /** The headers that a message has no room for. Null while it has room. */
   private ByteArrayOutputStream more;
 
-  MessageBuilder(byte[] key, byte[] value) {
+  /**
+   * @param subKeyHeader as in the topic's settings
+   */
+  MessageBuilder(byte[] key, byte[] value, String subKeyHeader) {
+    this.subKeyHeader = subKeyHeader.isEmpty() ? SUB_KEY_HEADER : subKeyHeader;
     this.key = key;
     this.value = value;
   }
@@ -44,9 +50,12 @@ final class MessageBuilder {
   void addHeader(byte[] nameBytes, byte[] content) {
     String text = new String(nameBytes, UTF_8);
     String name = isExact(text, nameBytes) ? text : "hex:" + HexFormat.of().formatHex(nameBytes);
-    if (name.equals(SUB_KEY_HEADER)) {
+    boolean isSubKey = name.equals(subKeyHeader);
+    if (isSubKey) {
       subKey = content == null ? EMPTY : content;
-    } else {
+    }
+    if (!isSubKey
+        || !name.equals(SUB_KEY_HEADER)) { // Readers may need a header of the topic's own.
       keep(name, content == null ? EMPTY : content);
     }
   }

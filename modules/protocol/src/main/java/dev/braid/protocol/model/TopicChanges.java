@@ -21,7 +21,7 @@ public record TopicChanges(
         deduplicationBytes.orElse(1L));
   }
 
-  /** Replaces every setting. */
+  /** Replaces every setting that can change. */
   public static TopicChanges to(TopicSettings settings) {
     return new TopicChanges(
         Optional.of(settings.retentionMillis()),
@@ -37,6 +37,7 @@ public record TopicChanges(
         retentionBytes.orElse(settings.retentionBytes()),
         splitting.orElse(settings.splitting()),
         quotaBytes.orElse(settings.quotaBytes()),
-        deduplicationBytes.orElse(settings.deduplicationBytes()));
+        deduplicationBytes.orElse(settings.deduplicationBytes()),
+        settings.subKeyHeader());
   }
 }

@@ -1,5 +1,7 @@
 package dev.braid.protocol.model;
 
+import dev.braid.protocol.Limits;
+import dev.braid.protocol.codec.Since;
 import java.time.Duration;
 
 /**
@@ -16,13 +18,16 @@ import java.time.Duration;
  *     shares a cluster. See journal/age.md
  * @param deduplicationBytes a log whose deduplication state for the topic takes this much heap
  *     refuses producers that are new to it
+ * @param subKeyHeader the header in which Kafka's producers give the sub-key; or empty, for {@code
+ *     braid-sub-key}. Only a topic's making sets it, since a change would reorder its sub-keys
  */
 public record TopicSettings(
     long retentionMillis,
     long retentionBytes,
     boolean splitting,
     long quotaBytes,
-    long deduplicationBytes) {
+    long deduplicationBytes,
+    @Since(6) String subKeyHeader) {
   public static final long UNLIMITED = Long.MAX_VALUE;
 
   public static final TopicSettings DEFAULT =
@@ -30,6 +35,21 @@ public record TopicSettings(
 
   public TopicSettings {
     check(retentionMillis, retentionBytes, quotaBytes, deduplicationBytes);
+    if (!subKeyHeader.matches("[!-~]{0," + Limits.NAME_CHARACTERS + "}")) {
+      throw new IllegalArgumentException(
+          "the name of a sub-key's header has up to "
+              + Limits.NAME_CHARACTERS
+              + " ASCII characters, and no space");
+    }
+  }
+
+  public TopicSettings(
+      long retentionMillis,
+      long retentionBytes,
+      boolean splitting,
+      long quotaBytes,
+      long deduplicationBytes) {
+    this(retentionMillis, retentionBytes, splitting, quotaBytes, deduplicationBytes, "");
   }
 
   static void check(
@@ -55,22 +75,31 @@ public record TopicSettings(
 
   public TopicSettings withRetention(Duration age) {
     return new TopicSettings(
-        age.toMillis(), retentionBytes, splitting, quotaBytes, deduplicationBytes);
+        age.toMillis(), retentionBytes, splitting, quotaBytes, deduplicationBytes, subKeyHeader);
   }
 
   public TopicSettings withRetentionBytes(long bytes) {
-    return new TopicSettings(retentionMillis, bytes, splitting, quotaBytes, deduplicationBytes);
+    return new TopicSettings(
+        retentionMillis, bytes, splitting, quotaBytes, deduplicationBytes, subKeyHeader);
   }
 
   public TopicSettings withSplitting(boolean on) {
-    return new TopicSettings(retentionMillis, retentionBytes, on, quotaBytes, deduplicationBytes);
+    return new TopicSettings(
+        retentionMillis, retentionBytes, on, quotaBytes, deduplicationBytes, subKeyHeader);
   }
 
   public TopicSettings withQuotaBytes(long bytes) {
-    return new TopicSettings(retentionMillis, retentionBytes, splitting, bytes, deduplicationBytes);
+    return new TopicSettings(
+        retentionMillis, retentionBytes, splitting, bytes, deduplicationBytes, subKeyHeader);
   }
 
   public TopicSettings withDeduplicationBytes(long bytes) {
-    return new TopicSettings(retentionMillis, retentionBytes, splitting, quotaBytes, bytes);
+    return new TopicSettings(
+        retentionMillis, retentionBytes, splitting, quotaBytes, bytes, subKeyHeader);
+  }
+
+  public TopicSettings withSubKeyHeader(String name) {
+    return new TopicSettings(
+        retentionMillis, retentionBytes, splitting, quotaBytes, deduplicationBytes, name);
   }
 }

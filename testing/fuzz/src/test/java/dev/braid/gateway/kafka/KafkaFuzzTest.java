@@ -102,7 +102,7 @@ class KafkaFuzzTest {
 
     try {
       KafkaBatch batch = KafkaBatch.of(MemoryRecords.readableRecords(bytes), true);
-      List<Message> messages = new BatchDecoder(DECOMPRESSOR).decode(batch, it -> it);
+      List<Message> messages = new BatchDecoder(DECOMPRESSOR).decode(batch, "", it -> it);
       assertThat(messages).hasSize(input[1]);
       messages.forEach(message -> Records.validate(Records.encodeNumbered(1, 0, message)));
     } catch (Rejection rejection) {

@@ -32,7 +32,8 @@ class HangUpTest {
               node.gateway.node().address(),
               node.gateway.node().address().port()),
           node.gateway.metrics(KafkaPort.SETTING).register("producer"),
-          new HashMap<>());
+          new HashMap<>(),
+          new SubKeyHeaders());
 
   /** Its producers' lookups outlive its connection, and must be paid for until they end. */
   @Test
