@@ -43,3 +43,8 @@ A commit replaces the group's slices in a partition with one that has no worker.
 - **Workers.** A commit cannot wait out a lease, so it is refused while a slice has a worker.
 
 **Wrong guess.** That a start at the time 1 would reach the logs as it was. The controller turns every time of day into one of the logs', and made it 0.
+
+## Other clients
+
+CI runs Java's 4.4.0 and librdkafka 2.0.2. Once, by hand, Flink 2.2 with checkpoints and the ledger on librdkafka 2.14.1 each read 6,000 messages in order, while one node was frozen and another killed. Flink's commits showed as lag.
+That librdkafka reported both kinds of `subscribe` as errors. Go's clients, Spring, .NET and a Flink job that is restored from a checkpoint have not been run.

@@ -31,6 +31,9 @@ final class Fetches {
   /** After a wait that a log refused. */
   private static final long RETRY_NANOS = 50 * Clock.MILLISECOND;
 
+  /** Idle connections may hold all of a principal's memory, and then one must make room. */
+  private static final long STARVED_NANOS = 5 * Clock.SECOND;
+
   private static final int MOST_WAIT_MILLIS = 30_000;
 
   private final KafkaConnection connection;
@@ -92,6 +95,9 @@ final class Fetches {
     CompletableFuture<FetchResponseData> run() {
       int mostBytes = bytes + Limits.RECORD_BYTES;
       if (!connection.hasRoomFor(mostBytes)) {
+        if (loop.nanos() > deadline + STARVED_NANOS) {
+          connection.refuse("its principal has had no memory for a fetch for 5 s");
+        }
         return Steps.pause(connection, loop, KafkaConnection.MEMORY_POLL_NANOS)
             .thenCompose(_ -> run());
       }

@@ -210,6 +210,23 @@ class ConsumerPortIT {
   }
 
   @Test
+  void librdkafkaGoesOnFromItsCommit() throws Exception {
+    cluster.send(topic, 5);
+    cluster.copy(topic, 1);
+    StockClient.KCAT.assumeInstalled();
+    String kcat =
+        "kcat -b %s -C -q -t %s -p 0 -o stored -c 2 -Xgroup.id=cat -Xtopic.auto.offset.reset=earliest"
+            .formatted(cluster.consumerPorts(), topic);
+    List<String> read = new ArrayList<>();
+    for (int run = 0; run < 2; run++) {
+      try (Program program = new Program(cluster, List.of(kcat.split(" ")))) {
+        read.addAll(program.awaitOutput().lines().toList());
+      }
+    }
+    assertThat(read).isEqualTo(cluster.storedValues(copy).subList(0, 4));
+  }
+
+  @Test
   void aWorkerGoesOnFromACommitAndNoCommitTakesItsPartition() {
     cluster.send(topic, 3);
     cluster.copy(topic, 1);

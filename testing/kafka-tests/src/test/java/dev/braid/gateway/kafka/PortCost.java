@@ -22,7 +22,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
  * Three producers send to three nodes at a fixed rate, natively and through the port in turn. A
- * send's latency runs from when it was due until its acknowledgement.
+ * send's latency runs from when it was due until its acknowledgement. With {@code READERS} set, it
+ * runs until a worker has it, or a Kafka consumer of a copy.
  */
 public final class PortCost {
   private static final int NODES = 3;
@@ -30,9 +31,9 @@ public final class PortCost {
   private static final int WARM_UP_ROUNDS = 2;
   private static final int SECONDS = 5;
 
-  private interface Sender extends Function<Message, CompletableFuture<?>> {}
+  interface Sender extends Function<Message, CompletableFuture<?>> {}
 
-  private final KafkaCluster cluster = new KafkaCluster(NODES, false);
+  private final KafkaCluster cluster = KafkaCluster.forConsumers(NODES, false);
   private final Random random = new Random(1);
 
   private PortCost() {}
@@ -44,10 +45,7 @@ public final class PortCost {
   private void run(String[] loads) throws Exception {
     cluster.start("PortCost");
     try (Braid braid = Braid.builder().seeds(cluster.processes.seeds()).build()) {
-      String topic = cluster.newTopic(12);
-      Map<String, List<Sender>> ways = new LinkedHashMap<>();
-      ways.put("native", nodes().mapToObj(_ -> own(braid.producer(topic))).toList());
-      ways.put("kafka", nodes().mapToObj(node -> kafka(node, topic)).toList());
+      var ways = System.getenv("READERS") == null ? producers(braid) : readers(braid);
       for (int round = 0; round < 2 * WARM_UP_ROUNDS; round++) {
         ways.values().forEach(senders -> measure(senders, 100, 5_000));
       }
@@ -66,6 +64,26 @@ public final class PortCost {
     } finally {
       cluster.afterAll(null);
     }
+  }
+
+  private Map<String, List<Sender>> producers(Braid braid) {
+    String topic = cluster.newTopic(12);
+    Map<String, List<Sender>> ways = new LinkedHashMap<>();
+    ways.put("native", nodes().mapToObj(_ -> own(braid.producer(topic))).toList());
+    ways.put("kafka", nodes().mapToObj(node -> kafka(node, topic)).toList());
+    return ways;
+  }
+
+  private Map<String, List<Sender>> readers(Braid braid) {
+    Readers readers = new Readers(cluster, braid);
+    String plain = cluster.newTopic(12);
+    String copied = cluster.newTopic(12);
+    readers.startWorker(plain);
+    readers.startConsumer(copied);
+    Map<String, List<Sender>> ways = new LinkedHashMap<>();
+    ways.put("native", nodes().mapToObj(_ -> readers.senderTo(plain)).toList());
+    ways.put("kafka", nodes().mapToObj(_ -> readers.senderTo(copied)).toList());
+    return ways;
   }
 
   private static IntStream nodes() {
