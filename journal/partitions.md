@@ -44,8 +44,40 @@ Copiers are processes of their own. Inside each node they would need no setting 
 
 ## The cost
 
-**The gate for this design has not been run.** It is `flash-sale` with the copy on and off in turn, three times each, on a quiet machine of 32 cores: the copy must keep up, and the other keys must stay under 50 ms, or within a fifth of their figure without it.
-Pass it before building a port on the copy. `bench/partitions` runs it.
+The gate for this design is `flash-sale` with the copy on and off in turn, three times each, on a quiet machine of 32 cores: the copy must keep up, and the other keys must stay under 50 ms, or within a fifth of their figure without it. `bench/partitions` runs it.
+
+### The gate
+
+**It has not been passed, and must be judged again once nodes have several loops.** At ca96e622, with three copiers, the host stole 7 to 35% of the CPU in every run. Even with no copy, none was under 50 ms. All were safe.
+
+| | no copy | with the copy |
+| --- | --- | --- |
+| other keys' p99 in the worst second, ms | 586; 122; 218 | 218; 1,540; 1,196 |
+| stolen CPU, mean % | 35; 27; 7 | 13; 16; 9 |
+| a probe's worst sync, ms | 49; 18; 14 | 181; 115; 68 |
+| brokers' CPU for a message, µs | 28; 31; 38 | 40; 38; 40 |
+| the copy's worst lag in the sale, s | | 0.45; 3.5; 2.1 |
+
+The copy was back at 0.1 s as each sale ended. By the gate's words it failed in two runs of three, and not only for the brokers' loops. Both went bad 20 s into the sale, when commits slowed to 50 ms. Three things were found:
+
+| finding | how it was known | change, and what it gained by itself |
+| --- | --- | --- |
+| [Other keys queued behind the copy's writes](bugs/other-keys-wait-behind-a-copy.md) | Their time in the queue was 200 to 320 ms, which is 4 MiB at one entry in 50 ms | The writes are deferred, as a heavy lane's appends are. In simulation, with syncs of 50 ms, another key's send waited 100 ms, and not 293 |
+| A copy with no group kept [the whole sale in the page cache](fresh-memory.md) | A lane with no group counted as unread, and every log has a partition | Such a partition counts as read. In a third of the sale, the nodes' files had at most 0.5 GB cached, and not 5.8 |
+| Half the traces followed the copiers | The stage `worker` showed a second, as the copy's lag did, yet acknowledgements were as late as deliveries | Traces leave that group out |
+
+**Wrong guesses.** That the copiers' group held native workers back, or that the node was slow to write to them. Both came from reading those traces as the ledger's. And that dropping the cache would show in the times: it did not.
+
+[A third of the sale](trials/partitions-third-sale.yaml) ran on 11 cores of a shared machine, with one copier and under 1% stolen. One run of each, before writes were deferred:
+
+| | no copy | the copy at ca96e622 | with the cache dropped |
+| --- | --- | --- | --- |
+| other keys' p99 in the worst second, ms | 38 | 42 | 113 |
+| brokers' CPU for a message, µs | 35 | 41 | 49 |
+| clients' CPU, which the change cannot move | 35 | 33 | 38 |
+| the copy's worst lag in the sale, s | | 0.34 | 0.69 |
+
+### A small sale
 
 These runs are of [a small sale](trials/partitions-small-sale.yaml), from 1,000 to 5,000 messages a second, with 64 partitions and one copier. Three nodes, the load and the copier all had **the same three cores**, which were too few with or without the copy.
 
@@ -59,4 +91,3 @@ These runs are of [a small sale](trials/partitions-small-sale.yaml), from 1,000 
 | the copier's CPU seconds, with its start | | 15; 15; 16 |
 
 The copy kept up, and its lag was usually 0.1 to 0.3 s. The medians doubled, and these runs cannot say whether the brokers or the copier's share of the cores did that.
-If the gate fails, try first to let a write wait for the next paced entry: `StandbyIntake` hurries each one.

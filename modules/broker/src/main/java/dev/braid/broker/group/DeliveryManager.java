@@ -11,6 +11,7 @@ import dev.braid.broker.lead.Trace;
 import dev.braid.broker.load.Meters;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
@@ -111,11 +112,11 @@ public final class DeliveryManager {
 
   /**
    * A sampled message has just become the lane's last. The live groups take turns to follow one, so
-   * that more groups cost no more.
+   * that more groups cost no more. The copiers' time would pass for that of the topic's workers.
    */
   public void onTraced(Lane lane, Trace trace) {
     List<LaneDelivery> live = new ArrayList<>(deliveriesOf(lane.id()));
-    live.removeIf(delivery -> !delivery.members().isLive());
+    live.removeIf(it -> !it.members().isLive() || it.group.name().equals(Partitioning.COPIERS));
     if (live.isEmpty()) {
       context.traces().finish(trace);
     } else {

@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongBiFunction;
 
 /** Admits writes to a standby or a partitioned copy, meters them, and tells copiers of lanes. */
@@ -139,15 +140,18 @@ public final class StandbyIntake {
     }
     int format = context.node().format().get();
     var writes = request.writes().stream().map(it -> StandbyLanes.keptIn(format, it)).toList();
-    context
-        .proposals()
-        .hurry(
-            new Command.WriteStandby(request.topic(), writes),
-            outcome -> {
-              queuedBytes -= weight;
-              queuedGrowth -= growth;
-              done.accept(resultOf(StandbyLanes.Outcome.values()[(int) outcome]));
-            });
+    Command command = new Command.WriteStandby(request.topic(), writes);
+    LongConsumer answer =
+        outcome -> {
+          queuedBytes -= weight;
+          queuedGrowth -= growth;
+          done.accept(resultOf(StandbyLanes.Outcome.values()[(int) outcome]));
+        };
+    if (partitions == null) {
+      context.proposals().hurry(command, answer);
+    } else { // It brings a sale into every log, and other keys must not wait behind that.
+      context.proposals().defer(command, (int) weight, answer);
+    }
   }
 
   private long growthBy(Operation.WriteStandby request, TopicInfo topic) {

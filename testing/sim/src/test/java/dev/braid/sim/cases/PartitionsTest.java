@@ -1,5 +1,6 @@
 package dev.braid.sim.cases;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
@@ -27,6 +28,7 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
+import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,6 +109,56 @@ class PartitionsTest {
     assertThat(shop.admin.openLanes(COPY)).isEqualTo(partitions);
     assertThat(stored()).noneMatch(List::isEmpty);
     requireACopyOfTheSource(stored());
+  }
+
+  /** The disks commit 20 MB a second, and the copy is offered more. */
+  @Test
+  void otherKeysDoNotWaitBehindTheCopysWrites() {
+    start(Shop.byHand(3, 1), Partitioner.KEY);
+    shop.cluster.nodes().forEach(it -> it.machine().disk().steadySyncTime(50 * MILLISECOND));
+    int log = shop.startingLanes.getFirst().log();
+    SimProducer producer = shop.producers.getFirst();
+    producer.send("shop", "order");
+    shop.run(1);
+    List<Result> written = new ArrayList<>();
+    int writes = 16;
+    long lane = partitions.stream().filter(it -> it.log() == log).findFirst().orElseThrow().id();
+    for (int i = 0; i < writes; i++) {
+      var record = ByteSlice.of(Records.encode(new MessageId(1, i), largeMessageIn(log)));
+      var copy =
+          new StandbyWrite.Copy(
+              lane, 70_001 + 20_000L * i, Range.ALL, 0, 1, List.of(0L), List.of(record), List.of());
+      shop.admin.start(new Operation.WriteStandby(lane, COPY, List.of(copy)), written::add);
+    }
+    shop.run(0.02);
+    Sent sent = producer.send("shop", "order");
+    shop.cluster.await("the answer", sent::isSaved);
+
+    assertThat(written).hasSizeLessThan(writes * 2 / 3);
+    shop.run(1);
+    assertThat(written).hasSize(writes).containsOnly(new Result.Written());
+  }
+
+  private Message largeMessageIn(int log) {
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> Message.of("shop" + i, "", new byte[250_000]))
+        .filter(it -> partitions.get(Partitioner.partitionOf(by.keyOf(it), COUNT)).log() == log)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void everyTraceIsOfTheWorkersAndNoneOfTheCopiers() {
+    start(Shop.byHand(3, 1), Partitioner.KEY);
+    shop.ledger(1, 60 * MILLISECOND);
+    copier();
+    shop.run(1);
+    for (int i = 0; i < 10; i++) {
+      shop.producers.getFirst().send("merchant", "order", 16);
+      shop.run(0.3);
+    }
+    assertThat(shop.marks("traces.other.50.count")).isEqualTo(10);
+    assertThat(shop.marks("traces.other.50.worker") / 10_000).isBetween(59L, 65L);
   }
 
   @Test
