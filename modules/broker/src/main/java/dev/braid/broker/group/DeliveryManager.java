@@ -41,7 +41,7 @@ public final class DeliveryManager {
   private static final long COMMIT_NANOS = 200 * Clock.MILLISECOND;
 
   /** A group that is further behind than this is not keeping up. */
-  private static final long KEEPING_UP_NANOS = 100 * Clock.MILLISECOND;
+  static final long KEEPING_UP_NANOS = 100 * Clock.MILLISECOND;
 
   /**
    * What the slowest live group makes of a lane.
@@ -414,9 +414,8 @@ public final class DeliveryManager {
     return false;
   }
 
-  /** Whether every live group is at the lane's end, or nearly. */
-  public boolean areCaughtUp(Lane lane) {
-    return liveDeliveriesOf(lane).allMatch(DeliveryManager::isCaughtUp);
+  public SealRisk riskOfSealing(Lane lane) {
+    return new SealRisk(deliveriesOf(lane.id()));
   }
 
   /**
@@ -430,12 +429,9 @@ public final class DeliveryManager {
   public OptionalLong mergeCostNanos(Lane lane, int mostExtraLanes) {
     int extra = extraLanes(lane);
     List<GroupMembers> keepingUp =
-        liveDeliveriesOf(lane)
-            .filter(DeliveryManager::isCaughtUp)
-            .map(LaneDelivery::members)
-            .toList();
+        liveDeliveriesOf(lane).filter(SealRisk::isCaughtUp).map(LaneDelivery::members).toList();
     boolean mayMerge =
-        areCaughtUp(lane)
+        riskOfSealing(lane).isLow()
             || 2 * extra >= mostExtraLanes
             || keepingUp.stream().anyMatch(members -> members.isShortOfLanes(extra));
     return mayMerge
@@ -446,15 +442,6 @@ public final class DeliveryManager {
 
   private Stream<LaneDelivery> liveDeliveriesOf(Lane lane) {
     return deliveriesOf(lane.id()).stream().filter(delivery -> delivery.members().isLive());
-  }
-
-  private static boolean isCaughtUp(LaneDelivery delivery) {
-    return delivery.isReleased()
-        && delivery.maySeal()
-        && !delivery.hasHolds()
-        && delivery.senders().stream()
-            .allMatch(
-                sender -> sender.workNanos() < KEEPING_UP_NANOS / 4 && !sender.hasStraggler());
   }
 
   /** A child's first slices, for the workers that read its range of its parents. */
