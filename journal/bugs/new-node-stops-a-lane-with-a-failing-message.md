@@ -15,12 +15,13 @@ Moves and merges asked only groups with live workers whether they were stuck. Sh
 
 ## Fix
 
-`SealRisk` answers for every group. One with no workers counts as stuck if its leader remembers a failure, or if a message waits in a slice of its own. That slice is committed, so it outlasts a change of leader.
+`SealRisk` answers for every group. One counts as stuck if its leader remembers a failure, or if a message has waited for a second in a slice of its own. That slice is committed, so it outlasts a change of leader.
+The first fix looked at slices only while a group had no workers. A new leader could then move the lane in the second that returning workers take to fail three times.
 
 | seal | waits for |
 | --- | --- |
 | a merge, a move home | a stuck group, with workers or without. As before, a topic that is short of lanes merges all the same |
-| a move to even out the logs | the same; and for 10 minutes, any unread message of a group with no workers, since that may be one that fails |
+| a move to even out the logs | the same; and any unread message that is over a second old, since it may be one that fails. If its group has no workers, for 10 minutes |
 | shedding | a stuck group, unless the log takes 1,600 messages a second or more, and they wait over 100 ms. Writes then come first |
 
 ## Cost

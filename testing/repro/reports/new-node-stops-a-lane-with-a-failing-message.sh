@@ -6,7 +6,7 @@ needs=python
 source "$(dirname "$0")/lib.sh"
 run <<'EOF'
 from kit import *
-import braid, logging
+import braid, logging, threading
 logging.disable(logging.WARNING)
 site = Site(flags=["--grpc", "on"])
 site.do("topic", "create", "payments", "--lanes", 8)

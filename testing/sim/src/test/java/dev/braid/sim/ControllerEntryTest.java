@@ -114,7 +114,7 @@ class ControllerEntryTest {
             real.adopted(),
             real.controllerEpochs(),
             Format.CURRENT,
-            new NodeUse(0, Long.MAX_VALUE, List.of()),
+            new NodeUse(0, Long.MAX_VALUE, List.of(), Optional.empty()),
             false);
     controller.broker().onFrame(line, PeerMessage.CODEC.encode(large));
     controller.broker().onClosed(line);

@@ -1,23 +1,30 @@
 package dev.braid.broker.cluster;
 
 import dev.braid.broker.cluster.PeerMessage.Load;
+import dev.braid.protocol.codec.Since;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 
 /**
  * What the controller has heard of the cluster's logs, so that a leader can judge its own against
  * them. It may be a second old, and older while there is no controller.
  *
- * @param ranked the quietest logs, in order
+ * @param ranked the logs with the most room, and of those the quietest, in order
  * @param logs how many the medians are of
+ * @param dealt empty if room is {@linkplain Room#AMPLE ample}
  */
 public record LogLoads(
-    List<Rounded> ranked, int logs, long medianMessagesPerSecond, int medianDelayMillis) {
-  public static final LogLoads UNKNOWN = new LogLoads(List.of(), 0, 0, 0);
+    List<Rounded> ranked,
+    int logs,
+    long medianMessagesPerSecond,
+    int medianDelayMillis,
+    @Since(Room.FORMAT) Optional<Room> dealt) {
+  public static final LogLoads UNKNOWN = new LogLoads(List.of(), 0, 0, 0, Optional.empty());
 
   private static final int QUIETEST_LOGS = 64;
-  private static final int MANY_LOGS = 10;
+  public static final int MANY_LOGS = 10;
 
   /**
    * A {@link Load} in whole messages. Every node is sent many, and a fraction takes eight bytes.
@@ -25,15 +32,22 @@ public record LogLoads(
   public record Rounded(int log, long messagesPerSecond, int delayMillis) {}
 
   public static LogLoads of(List<Load> all) {
+    return of(all, Room.AMPLE);
+  }
+
+  public static LogLoads of(List<Load> all, Room room) {
     return new LogLoads(
         all.stream()
-            .sorted(Comparator.comparingDouble(Load::messagesPerSecond))
+            .sorted(
+                Comparator.<Load>comparingInt(it -> room.percentOf(it.log()))
+                    .thenComparingDouble(Load::messagesPerSecond))
             .limit(QUIETEST_LOGS)
             .map(it -> new Rounded(it.log(), Math.round(it.messagesPerSecond()), it.delayMillis()))
             .toList(),
         all.size(),
         Math.round(median(all, Load::messagesPerSecond)),
-        (int) median(all, it -> recentMillis(it.delayMillis(), it.latestMillis())));
+        (int) median(all, it -> recentMillis(it.delayMillis(), it.latestMillis())),
+        Optional.of(room).filter(it -> !it.equals(Room.AMPLE)));
   }
 
   /**
@@ -55,6 +69,29 @@ public record LogLoads(
         .toList();
   }
 
+  public Room room() {
+    return dealt.orElse(Room.AMPLE);
+  }
+
+  /**
+   * The work of the node that leads these logs, other than theirs, in messages a second; or 0. With
+   * their latest loads, that ranks it among the nodes.
+   */
+  public double otherWork(List<Integer> logsOfOneNode) {
+    return room().matters()
+        ? room().workOf(logsOfOneNode.getFirst())
+            - logsOfOneNode.stream().mapToLong(this::loadOf).sum()
+        : 0;
+  }
+
+  private long loadOf(int log) {
+    return ranked.stream()
+        .filter(it -> it.log == log)
+        .mapToLong(Rounded::messagesPerSecond)
+        .findAny()
+        .orElse(medianMessagesPerSecond);
+  }
+
   /**
    * Echoes bring fresher news, of a few peers. If even the quickest has an unusual delay, the whole
    * cluster has slowed, and its median is taken to be twice that peer's.
@@ -62,7 +99,7 @@ public record LogLoads(
   public LogLoads given(int quickestPeerMillis) {
     return quickestPeerMillis <= 2 * medianDelayMillis
         ? this
-        : new LogLoads(ranked, logs, medianMessagesPerSecond, 2 * quickestPeerMillis);
+        : new LogLoads(ranked, logs, medianMessagesPerSecond, 2 * quickestPeerMillis, dealt);
   }
 
   /** Among fewer logs, one node's trouble moves the medians, since it has replicas of most. */

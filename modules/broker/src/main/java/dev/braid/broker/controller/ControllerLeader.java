@@ -123,7 +123,7 @@ final class ControllerLeader {
     this.receipts = receipts;
     this.lostChanges = new LostChanges(node, metadata);
     this.refused = new RefusedNodes(node, metadata, lostChanges);
-    this.hints = new Hints(metadata);
+    this.hints = new Hints(node, metadata);
     this.uses = new NodeUses(metadata);
     this.loadShares = new LoadShares(node);
     this.adoptions = new Adoptions(metadata);
@@ -168,7 +168,7 @@ final class ControllerLeader {
     }
     heartbeat.adopted().forEach(adopted -> confirmationsDue |= adoptions.hear(adopted));
     held.release();
-    heartbeat.loads().forEach(hints::hear);
+    hints.hear(heartbeat);
     heartbeat.loads().forEach(loadShares::hear);
     uses.hear(from, heartbeat.use());
     heartbeat.news().stream()

@@ -78,7 +78,7 @@ final class LoadShares {
       } else if (isOwed(log) && givers.hasNext() && moves.size() < MOVES_PER_ROUND) {
         int giver = givers.next();
         double gap = loadOf(giver) - loadOf(log);
-        moves.add(new PeerMessage.Rehome(giver, log, gap / 2, TOLERANCE * gap));
+        moves.add(new PeerMessage.Rehome(giver, log, gap / 2, TOLERANCE * gap, false));
       }
     }
     for (PeerMessage.Rehome move : moves) {

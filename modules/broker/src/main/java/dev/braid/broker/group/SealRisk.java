@@ -10,6 +10,9 @@ public final class SealRisk {
   /** A group whose workers have been away for longer is not being deployed. */
   private static final long AWAY_MILLIS = 600_000;
 
+  /** A group that keeps up has handled a message by then. */
+  private static final long PROMPT_MILLIS = 1_000;
+
   private final Collection<LaneDelivery> deliveries;
 
   SealRisk(Collection<LaneDelivery> deliveries) {
@@ -18,8 +21,7 @@ public final class SealRisk {
 
   /** Whether it would stop a group, be its workers live or not. */
   public boolean stopsAGroup() {
-    return deliveries.stream()
-        .anyMatch(it -> it.isStuck() || (!it.members().isLive() && hasSetAMessageAside(it)));
+    return deliveries.stream().anyMatch(it -> it.isStuck() || hasSetAMessageAside(it));
   }
 
   /** Whether it would stop no group, and every live one is at the lane's end, or nearly. */
@@ -29,20 +31,27 @@ public final class SealRisk {
   }
 
   /**
-   * For a move that can wait. Any message that no worker has tried may be one that fails, so it
-   * also waits a while for a group with no workers.
+   * For a move that can wait. A message that has waited for workers may be one that fails, and it
+   * takes them a second to find that out.
    */
   public boolean isNone() {
     return isLow()
         && deliveries.stream()
-            .filter(it -> !it.members().isLive() && it.lag.messages() > 0)
-            .allMatch(it -> it.lag.millis() > AWAY_MILLIS);
+            .allMatch(
+                it ->
+                    !isOwedAnOldMessage(it)
+                        || (!it.members().isLive() && it.lag.millis() > AWAY_MILLIS));
   }
 
   /** Failures are forgotten with a change of leader, but the slice that was cut for one stays. */
   private static boolean hasSetAMessageAside(LaneDelivery delivery) {
     return delivery.senders().stream()
-        .anyMatch(it -> it.range.width() == 1 && it.handled() < delivery.lane.end());
+            .anyMatch(it -> it.range.width() == 1 && it.handled() < delivery.lane.end())
+        && isOwedAnOldMessage(delivery);
+  }
+
+  private static boolean isOwedAnOldMessage(LaneDelivery delivery) {
+    return delivery.lag.millis() > PROMPT_MILLIS;
   }
 
   static boolean isCaughtUp(LaneDelivery delivery) {

@@ -9,6 +9,7 @@ import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.NodeUse;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.broker.cluster.Room;
 import dev.braid.broker.controller.Controller;
 import dev.braid.broker.controller.PlannedStops;
 import dev.braid.broker.recovery.CatalogGate;
@@ -18,6 +19,7 @@ import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Clock;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -36,6 +38,7 @@ final class Heartbeats {
   private final LogLoops logs;
   private final DiskProbe disk;
   private final ControllerSearch search;
+  private final Fullness fullness;
   private long beatAt;
   private boolean beatQueued;
   private boolean stopping;
@@ -56,6 +59,7 @@ final class Heartbeats {
     this.replicas = replicas;
     this.logs = logs;
     this.search = new ControllerSearch(node);
+    this.fullness = new Fullness(node.loop(), node.marks());
   }
 
   void tick(long now) {
@@ -134,10 +138,12 @@ final class Heartbeats {
   }
 
   private NodeUse useWith(LogNews news) {
+    double led = news.loads().stream().mapToDouble(PeerMessage.Load::messagesPerSecond).sum();
     return new NodeUse(
         Math.max(0, node.disk().freeBytes() - node.tuning().diskReserveBytes()),
         node.settings().heap().laneBytes(news.deduplicationBytes()),
-        news.sizes());
+        news.sizes(),
+        Optional.of(fullness.sample(led)).filter(_ -> node.format().get() >= Room.FORMAT));
   }
 
   /**

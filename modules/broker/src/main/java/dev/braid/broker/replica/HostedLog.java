@@ -54,8 +54,10 @@ final class HostedLog {
             node.marks(),
             node.facts()::machineOf,
             this::send);
+    ReplicaContext shared =
+        context.in(node.format(), () -> node.facts().loads().room().leaderOf(id));
     Function<StateMachine, Replica> replicas =
-        machine -> new Replica(context.in(node.format()), node.disk(), folder, machine);
+        machine -> new Replica(shared, node.disk(), folder, machine);
     if (id == Ids.CONTROLLER_LOG) {
       lanes = null;
       replica = maker.make(replicas, context.epochs());

@@ -101,6 +101,10 @@ final class MergePolicy {
       } else if (lane.info().range().isWithinOneKey()) {
         byHome.computeIfAbsent(home, _ -> new ArrayList<>()).add(describe(lane));
       } else if (context.nanos() >= calm.moveAt
+          && loads
+              .get()
+              .room()
+              .welcomes(home, leaving.getOrDefault(home, 0.0) + meters.messagesPerSecond(lane))
           && shouldGoHome(lane, calm, load, leaving.getOrDefault(home, 0.0))
           && budget.take()) {
         leaving.merge(home, meters.messagesPerSecond(lane), Double::sum);
@@ -282,8 +286,8 @@ final class MergePolicy {
   }
 
   /** One that is lent does not, and comes back when it is quiet and there is room. */
-  Plan lend(Lane lane, int log, String reason) {
-    return move(lane, log, lane.info().origin().homeLog(), Plan.Urgency.IF_QUICKER, reason);
+  Plan lend(Lane lane, int log, Plan.Urgency urgency, String reason) {
+    return move(lane, log, lane.info().origin().homeLog(), urgency, reason);
   }
 
   private Plan move(Lane lane, int log, int home, Plan.Urgency urgency, String reason) {

@@ -1,9 +1,12 @@
 package dev.braid.broker.seal;
 
+import dev.braid.broker.cluster.LogLoads;
+import dev.braid.broker.cluster.Room;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.load.LogDelay;
 import dev.braid.protocol.port.Clock;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /** Decides whether a log can take in a lane that is moving, and that could stay where it is. */
 final class MoveAdmission {
@@ -22,11 +25,17 @@ final class MoveAdmission {
   private final LeaderContext context;
   private final LogDelay delay;
   private final DoubleSupplier logMessagesPerSecond;
+  private final Supplier<LogLoads> loads;
   private double arriving;
   private double tooMuch = Double.POSITIVE_INFINITY;
   private long tooMuchAt;
 
-  MoveAdmission(LeaderContext context, LogDelay delay, DoubleSupplier logMessagesPerSecond) {
+  MoveAdmission(
+      LeaderContext context,
+      LogDelay delay,
+      DoubleSupplier logMessagesPerSecond,
+      Supplier<LogLoads> loads) {
+    this.loads = loads;
     this.context = context;
     this.delay = delay;
     this.logMessagesPerSecond = logMessagesPerSecond;
@@ -52,8 +61,7 @@ final class MoveAdmission {
   /** Lanes ask together, as they fall quiet together, so each that is let in counts at once. */
   private boolean admitUpTo(double ceiling, double messagesPerSecond) {
     double load = logMessagesPerSecond.getAsDouble() + arriving;
-    if (delay.wasBehindLately()
-        || load > BUSY_LOG * context.tuning().laneMessagesPerSecond()
+    if (isTooBusy(load)
         || (load + messagesPerSecond > ceiling && messagesPerSecond > TRICKLE * ceiling)) {
       context.mark("seal.move_declined");
       return false;
@@ -62,5 +70,14 @@ final class MoveAdmission {
     arriving += messagesPerSecond;
     context.schedule(ARRIVING_NANOS, () -> arriving -= messagesPerSecond);
     return true;
+  }
+
+  /** After a failover every log has been behind, so then its loop must tell whether it has room. */
+  private boolean isTooBusy(double load) {
+    LogLoads others = loads.get();
+    return others.room().matters()
+        ? others.room().percentOf(context.log()) > Room.BRIM_PERCENT
+            || (delay.wasBehindLately() && !others.isUsualDelay(delay.millis()))
+        : delay.wasBehindLately() || load > BUSY_LOG * context.tuning().laneMessagesPerSecond();
   }
 }

@@ -20,8 +20,8 @@ final class SlowSpell {
   private long endsAt = Long.MIN_VALUE;
   private boolean machine;
 
-  /** For each period in which the log is over its target. */
-  boolean defersShedding(long now, double load, int delayMillis, LogLoads others) {
+  /** For each period in which the log is over its target. A node with room is not plainly so. */
+  boolean defersShedding(long now, double load, int delayMillis, LogLoads others, int log) {
     if (others.isUsualDelay(delayMillis)) {
       return true;
     }
@@ -29,7 +29,7 @@ final class SlowSpell {
     beganAt = now > endsAt ? now : beganAt;
     endsAt = now + RESPITE_NANOS;
     machine = usualLoad && now - beganAt >= NEWS_NANOS;
-    return (usualLoad || others.isUsualDelay(delayMillis / 2))
+    return (usualLoad || others.room().isToSpareAt(log) || others.isUsualDelay(delayMillis / 2))
         && now - beganAt < NEWS_NANOS + HAND_OVER_NANOS;
   }
 

@@ -6,6 +6,7 @@ import dev.braid.log.Standing;
 import dev.braid.log.raft.Raft;
 import dev.braid.log.store.Tail;
 import dev.braid.protocol.Backoff;
+import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
 import java.util.Comparator;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives the lead to a better replica. A leader does that when it is unfit or is being replaced,
  * when its network, its machine or its disk is worse than another's, and when the replica that the
- * controller prefers has long kept up.
+ * controller prefers has long kept up. The controller may choose another for its room.
  */
 final class LeadershipTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(LeadershipTransfer.class);
@@ -163,6 +164,7 @@ final class LeadershipTransfer {
   private Stream<ReplicaId> candidates(
       Members members, List<ReplicaId> wanted, Standing own, boolean slowDisk) {
     Stream<ReplicaId> anyone = Stream.concat(wanted.stream(), members.voters().stream());
+    int dealtTo = context.dealtTo().getAsInt();
     if (!own.willing() || (!own.hasRoom() && wanted.isEmpty())) {
       return byReach(anyone);
     } else if (!own.hasRoom() || isOutgoing(wanted)) {
@@ -172,7 +174,13 @@ final class LeadershipTransfer {
     } else if (slowDisk) {
       return byReach(anyone).filter(this::hasAQuickDisk);
     } else if (own.reach() == Standing.Reach.SLOW) {
-      return anyone.filter(this::isInGoodStanding);
+      return anyone
+          .filter(this::isInGoodStanding)
+          .sorted(Comparator.comparing(peer -> peer.node() != dealtTo));
+    } else if (dealtTo != Ids.NO_NODE) {
+      return anyone
+          .filter(peer -> peer.node() == dealtTo && dealtTo != context.self().node())
+          .filter(this::isInGoodStanding);
     }
     return wanted.stream()
         .limit(1)

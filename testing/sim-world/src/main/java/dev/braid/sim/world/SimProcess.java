@@ -124,6 +124,11 @@ final class SimProcess implements Loop, Network {
     return unread.isEmpty() ? 0 : world.now() - unread.element().at;
   }
 
+  @Override
+  public long busyNanos() {
+    return machine.busyNanos - Math.max(0, busyUntil - world.now());
+  }
+
   boolean queuesClients() {
     return isReadingClients || machine.costs().event() > 0;
   }

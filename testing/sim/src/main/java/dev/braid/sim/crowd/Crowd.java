@@ -59,13 +59,16 @@ final class Crowd {
     world = new World(seed);
     dice = new Dice(seed); // So that every version of the code meets the same machines.
     Tuning tuning = Tuning.DEFAULT.withLaneMessagesPerSecond(options.laneRate);
-    cluster = SimCluster.launch(world, CrowdOptions.BROKERS, CrowdOptions.ZONES, tuning);
+    cluster = SimCluster.launch(world, options.brokers, CrowdOptions.ZONES, tuning);
     cluster.await("it has formed", () -> cluster.nodes().stream().allMatch(SimNode::isReady));
-    victim = cluster.nodes().get(CrowdOptions.VICTIM - 1).machine();
+    victim = cluster.nodes().get(options.victim()).machine();
     kinds = new FrameKinds(Set.copyOf(cluster.nodes().stream().map(SimNode::machine).toList()));
     world.network().tap(kinds);
     budgets = new PacketBudgets(world, options, kinds);
-    double brokerPackets = options.brokerPackets * (FIXED_SHARE + (1 - FIXED_SHARE) * options.size);
+    double brokerPackets =
+        options.brokerPackets
+            * (FIXED_SHARE
+                + (1 - FIXED_SHARE) * options.size * CrowdOptions.BROKERS / options.brokers);
     for (SimNode node : cluster.nodes()) {
       node.machine().disk().onDurable(_ -> {});
       node.machine().disk().syncTime((long) (options.syncMillis * MILLISECOND));
@@ -90,9 +93,10 @@ final class Crowd {
 
   /** A smaller run has fewer frames, so each costs more. Its loop takes the machine's stalls. */
   private void chargeCpu() {
-    for (int index = 0; index < CrowdOptions.BROKERS; index++) {
+    for (int index = 0; index < options.brokers; index++) {
       Machine machine = cluster.nodes().get(index).machine();
-      machine.chargeCpu(COSTS.times(options.cpu * CrowdOptions.FULL_SIZE / options.size));
+      machine.chargeCpu(
+          COSTS.times(options.cpu * CrowdOptions.FULL_RATE * options.brokers / options.rate()));
       brokerPorts.get(index).loop = machine;
     }
   }
@@ -159,19 +163,19 @@ final class Crowd {
   }
 
   private void strike() {
-    brokerPorts.get(CrowdOptions.VICTIM - 1).packetsPerSecond *= options.slow;
+    brokerPorts.get(options.victim()).packetsPerSecond *= options.slow;
     if (options.loss > 0) {
       world.network().impair(victim, 0, options.loss);
     }
     if (options.stolen > 0) {
-      brokerPorts.get(CrowdOptions.VICTIM - 1).stolen = options.stolen;
-      brokerPorts.get(CrowdOptions.VICTIM - 1).meanStallNanos = 20 * MILLISECOND;
+      brokerPorts.get(options.victim()).stolen = options.stolen;
+      brokerPorts.get(options.victim()).meanStallNanos = 20 * MILLISECOND;
     }
   }
 
   private void cutPower() {
     for (int i = 0; i < options.kill; i++) {
-      int index = (CrowdOptions.VICTIM - 1 + CrowdOptions.ZONES * i) % CrowdOptions.BROKERS;
+      int index = (options.victim() + CrowdOptions.ZONES * i) % options.brokers;
       cluster.nodes().get(index).machine().losePower();
     }
   }

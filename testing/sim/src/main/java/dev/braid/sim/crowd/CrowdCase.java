@@ -18,6 +18,11 @@ enum CrowdCase {
       HARD_CASES.options.replace("--seconds=17", "--seconds=22")
           + " --cpu=1 --median-stolen=0.1 --most-stolen=0.55 --hopeless-seconds=4"
           + " --broker-packets=25000 --load-packets=80000"),
+  FEW_SLOW_MACHINES(
+      "--brokers=12 --size=0.25 --lanes=48 --districts=2 --sale-rate=3750 --lane-rate=4500"
+          + " --sleepers=0.6 --fault-at=1 --wake-at=3 --kill=4 --kill-after=4 --seconds=12"
+          + " --cpu=0.8 --median-stolen=0.16 --most-stolen=0.6 --hopeless-seconds=4"
+          + " --broker-packets=25000 --load-packets=200000"),
   UNEQUAL_MACHINES("--latency-ms=0.5 --sync-ms=2 --wander-ms=2.5 --seconds=12"),
   FULL_LOAD("--size=3 --lanes=200 --stall-ms=9 --latency-ms=2.8 --other-exchanges=0 --seconds=5"),
   CALM("--seconds=6");

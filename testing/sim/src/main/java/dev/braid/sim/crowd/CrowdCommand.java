@@ -50,7 +50,8 @@ public final class CrowdCommand implements Callable<Integer> {
     if (!options.areValid()) {
       throw new ParameterException(
           spec.commandLine(),
-          "A run needs 4 seconds, a size of 0.01, shares under 1, a surge of 1 or more, and"
+          "A run needs 4 seconds, a size of 0.01, shares under 1, a surge of 1 or more, as many"
+              + " brokers in each of three zones, and"
               + " counts and budgets above 0.");
     }
     boolean recovered = true;

@@ -9,11 +9,11 @@ final class CrowdOptions {
   static final int ZONES = 3;
   static final int LOAD_MACHINES = 5;
 
-  /** The size at which each broker has its load at full size. */
-  static final int FULL_SIZE = 3;
+  /** A broker's messages a second at full size. */
+  static final int FULL_RATE = 5_000;
 
-  /** The node that a fault strikes. */
-  static final int VICTIM = 17;
+  @Option(names = "--brokers", description = "How many there are, in three zones.")
+  int brokers = BROKERS;
 
   @Option(names = "--seconds", description = "How long the load lasts.")
   int seconds = 8;
@@ -26,7 +26,7 @@ final class CrowdOptions {
   @Option(names = "--lanes", description = "The topic's starting lanes.")
   int lanes = 90;
 
-  @Option(names = "--districts", description = "How many districts the 30 brokers form.")
+  @Option(names = "--districts", description = "How many districts the brokers form.")
   int districts = 3;
 
   @Option(names = "--unshared", description = "Each producer chooses its relays at random.")
@@ -132,6 +132,11 @@ final class CrowdOptions {
       description = "The run ends once so many seconds of load wait, which is slow to simulate.")
   double hopelessSeconds = 1.5;
 
+  /** The index of the node that a fault strikes: node 17, if there are so many. */
+  int victim() {
+    return 16 % brokers;
+  }
+
   double rate() {
     return 50_000 * size;
   }
@@ -155,6 +160,8 @@ final class CrowdOptions {
   boolean areValid() {
     return seconds > Verdict.JUDGED_SECONDS
         && size >= 0.01
+        && brokers >= ZONES
+        && brokers % ZONES == 0
         && Math.min(lanes, Math.min(districts, topRank)) > 0
         && Math.min(Math.min(brokerPackets, loadPackets), Math.min(cold, slow)) > 0
         && Math.min(stallMillis, Math.min(sales, laneRate)) > 0

@@ -51,8 +51,24 @@ class CollapseTest {
     assertThat(new Run().apply(crowdCase + " --size=0.2")).contains(": recovered");
   }
 
+  /** With a third less than the case's cost of CPU. */
+  @Test
+  @Tag("slow")
+  void aLostZoneOnSlowMachinesHoldsNoWriteForLong() {
+    assertThat(new Run().apply("few-slow-machines --cpu=0.55"))
+        .contains("RESULT")
+        .doesNotContain("a write waited over 5 s", "sends failed");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"warm-start", "calm --size=0", "calm --seconds=3", "calm --loss=1"})
+  @ValueSource(
+      strings = {
+        "warm-start",
+        "calm --size=0",
+        "calm --seconds=3",
+        "calm --loss=1",
+        "calm --brokers=10"
+      })
   void badArgumentsAreRefusedBeforeAnyRun(String arguments) {
     assertThat(new Run().apply(arguments)).doesNotContain("RESULT").endsWith("exit 2");
   }

@@ -62,6 +62,11 @@ public final class FaultyNode implements Decorators {
     }
 
     @Override
+    public long busyNanos() {
+      return real.busyNanos();
+    }
+
+    @Override
     public boolean isCurrentThread() {
       return real.isCurrentThread();
     }
