@@ -35,7 +35,7 @@ public final class NameCarrier implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NameCarrier.class);
   private static final int CONCURRENT_LOGS = 16;
 
-  /** It asks so often whether the topic has a new principal. */
+  /** It asks so often whether the topic has a new principal, or two that share a name. */
   private static final Duration IDLE = Duration.ofSeconds(2);
 
   private static final Duration CATCHING_UP = Duration.ofMillis(500);
@@ -127,8 +127,12 @@ public final class NameCarrier implements AutoCloseable {
       Thread.sleep(IDLE);
     } while (period.minusNanos(System.nanoTime() - began).isPositive()
         && read(admin, topic, ExportNames.END)
-            .map(PassedNames::principals)
-            .equals(names.map(PassedNames::principals)));
+            .map(NameCarrier::whoIsIn)
+            .equals(names.map(NameCarrier::whoIsIn)));
+  }
+
+  private static List<List<String>> whoIsIn(PassedNames names) {
+    return List.of(names.principals(), names.sharers());
   }
 
   private void awaitCopiers() throws InterruptedException {

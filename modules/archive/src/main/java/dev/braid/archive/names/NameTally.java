@@ -24,11 +24,15 @@ public final class NameTally {
   private record Name(long producer, Range range) {}
 
   private final Set<String> principals = new TreeSet<>();
+  private final Set<String> sharers = new TreeSet<>();
+  private final Set<Long> apart = new TreeSet<>();
   private final Map<Name, PassedNumber> passed = new HashMap<>();
   private final BitSet dropped = new BitSet();
 
   public void add(PassedNames names) {
     principals.addAll(names.principals());
+    sharers.addAll(names.sharers());
+    apart.addAll(names.apart());
     names.passed().forEach(this::add);
     dropped.or(BitSet.valueOf(names.dropped()));
   }
@@ -55,7 +59,12 @@ public final class NameTally {
 
   public PassedNames names() {
     List<PassedNumber> needed = passed.values().stream().filter(this::isNeeded).toList();
-    return new PassedNames(List.copyOf(principals), needed, dropped.toByteArray());
+    return new PassedNames(
+        List.copyOf(principals),
+        List.copyOf(sharers),
+        apart.stream().limit(Limits.LIST_ITEMS).toList(),
+        needed,
+        dropped.toByteArray());
   }
 
   /** Not if the name has passed a higher number at every position. */
@@ -69,12 +78,12 @@ public final class NameTally {
     for (var lanes : open.stream().collect(Collectors.groupingBy(LaneInfo::log)).values()) {
       long lane = lanes.getFirst().id();
       if (!names.principals().isEmpty() || names.dropped().length > 0) {
-        admin.importNumbers(lane, new PassedNames(names.principals(), List.of(), names.dropped()));
+        admin.importNumbers(lane, names.withoutNumbers());
       }
       names.passed().stream()
           .filter(it -> lanes.stream().anyMatch(each -> each.range().overlaps(it.range())))
           .gather(Gatherers.windowFixed(Limits.LIST_ITEMS))
-          .forEach(it -> admin.importNumbers(lane, new PassedNames(List.of(), it, new byte[0])));
+          .forEach(it -> admin.importNumbers(lane, PassedNames.of(it)));
     }
   }
 }

@@ -15,7 +15,6 @@ import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.HistoryStamps;
 import dev.braid.protocol.model.Partitioning;
-import dev.braid.protocol.model.PassedNames;
 import dev.braid.protocol.model.PassedNumber;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.Records;
@@ -97,8 +96,7 @@ public final class StandbyIntake {
     List<PassedNumber> passed = new ArrayList<>();
     long next = table.addPassed(export.topic(), export.from(), Limits.LIST_ITEMS, passed);
     byte[] dropped = export.from() == 0 ? notes.filterOf(export.topic()) : new byte[0];
-    List<String> principals = List.copyOf(notes.principalsOf(export.topic()));
-    return new Result.Names(new PassedNames(principals, passed, dropped), next);
+    return new Result.Names(notes.toPass(export.topic(), passed, dropped), next);
   }
 
   private Result numbers(Operation.ExportNumbers export, int producers) {

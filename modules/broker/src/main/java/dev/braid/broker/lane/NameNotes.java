@@ -1,6 +1,7 @@
 package dev.braid.broker.lane;
 
 import dev.braid.protocol.model.PassedNames;
+import dev.braid.protocol.model.PassedNumber;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -119,8 +120,16 @@ public final class NameNotes {
   /** What another site has told of them. */
   public static Image of(int topic, PassedNames names) {
     boolean hasDropped = names.dropped().length > 0;
-    var notes = new OfTopic(topic, names.principals(), List.of(), List.of(), List.of(), hasDropped);
+    var notes =
+        new OfTopic(
+            topic, names.principals(), names.sharers(), names.apart(), List.of(), hasDropped);
     return new Image(List.of(notes), names.dropped());
+  }
+
+  /** What to tell another site of them, with these numbers and this filter. */
+  public PassedNames toPass(int topic, List<PassedNumber> passed, byte[] dropped) {
+    OfTopic notes = imageOf(topic);
+    return new PassedNames(notes.principals, notes.sharers, notes.apart, passed, dropped);
   }
 
   private Known knownOf(int topic) {

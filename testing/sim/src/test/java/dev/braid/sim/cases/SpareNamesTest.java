@@ -218,7 +218,7 @@ class SpareNamesTest {
     LaneInfo lane = create(TOPIC + TopicInfo.RESTORING, BY_HAND);
     for (List<byte[]> rows : List.of(List.of(row(9)), crowd(TOPIC, 0, 2_000))) {
       var passed = rows.stream().map(it -> PassedNumber.of(it, Range.ALL)).toList();
-      var names = new PassedNames(List.of(), passed, new byte[0]);
+      var names = PassedNames.of(passed);
       admin.call(new Operation.ImportNumbers(lane.id(), names), Result.Written.class);
       cluster.world().runFor(2 * SECOND);
     }
@@ -237,8 +237,7 @@ class SpareNamesTest {
   @Test
   void rowsThatARestoreLeftOutAreNotStoredAgain() {
     LaneInfo lane = create(TOPIC + TopicInfo.RESTORING, BY_HAND);
-    var passed =
-        new PassedNames(List.of(), List.of(PassedNumber.of(row(9), Range.ALL)), new byte[0]);
+    var passed = PassedNames.of(List.of(PassedNumber.of(row(9), Range.ALL)));
     admin.call(new Operation.ImportNumbers(lane.id(), passed), Result.Written.class);
     admin.call(new Operation.ImportRecords(lane.id(), 0, List.of(row(7))), Result.Messages.class);
     admin.call(new Operation.FinishRestore(TOPIC, lane.topic()));
