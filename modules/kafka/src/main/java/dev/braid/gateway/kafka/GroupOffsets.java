@@ -43,12 +43,16 @@ final class GroupOffsets {
   /** Of a partition that is to be tried again, here or by the client. */
   private static final Errors AGAIN = Errors.COORDINATOR_NOT_AVAILABLE;
 
+  /** Clients retry this on the same connection. */
+  private static final Errors SEND_AGAIN = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+
   private static final GroupSettings UNPLACED = new GroupSettings(GroupOffset.UNPLACED_START, true);
 
   private final KafkaConnection connection;
   private final Loop loop;
   private final Copies copies;
   private final LeaderCalls leaders;
+  private final SeenGrants seen;
 
   // Of the request in hand.
   private final Map<String, CompletableFuture<Result>> creations = new HashMap<>();
@@ -60,6 +64,7 @@ final class GroupOffsets {
     this.loop = thread.host.loop();
     this.copies = copies;
     this.leaders = leaders;
+    this.seen = new SeenGrants(connection);
   }
 
   CompletableFuture<OffsetCommitResponseData> commit(OffsetCommitRequestData request) {
@@ -82,6 +87,9 @@ final class GroupOffsets {
   }
 
   private static List<OffsetCommitResponseTopic> outcomesOf(List<Partition> all) {
+    if (all.stream().anyMatch(it -> it.error == SEND_AGAIN)) { // librdkafka retries all or none.
+      all.stream().filter(Partition::isSound).forEach(it -> it.error = SEND_AGAIN);
+    }
     return Partition.byTopic(
         all,
         it ->
@@ -137,21 +145,43 @@ final class GroupOffsets {
     } else if (first.copy.group().isEmpty()) {
       return create(log);
     }
-    // The first call only learns the grants, so a commit that arrives late changes nothing.
-    return send(log, List.of())
+    return send(log, List.of()).thenCompose(result -> commitIfCurrent(log, result));
+  }
+
+  /**
+   * If the group has moved since this connection last knew, the request may be one that its client
+   * gave up long ago. Only a client that is still there will send it again.
+   */
+  private CompletableFuture<Void> commitIfCurrent(List<Partition> log, Result asked) {
+    int id = groupOf(log.getFirst());
+    if (!(asked instanceof Result.Offsets(List<GroupOffset> now)) || loop.nanos() >= deadline) {
+      onFailure(log, asked);
+      return Steps.done();
+    } else if (!seen.areUnchanged(id, now)) {
+      log.forEach(it -> it.error = SEND_AGAIN);
+      if (!connection.hasUnread()) { // What is already here may be just as old.
+        seen.learn(id, now);
+      }
+      return Steps.done();
+    }
+    return send(log, now)
         .thenCompose(
-            result ->
-                result instanceof Result.Offsets(List<GroupOffset> now) && loop.nanos() < deadline
-                    ? send(log, now)
-                    : CompletableFuture.completedFuture(result))
-        .thenAccept(
             result -> {
-              if (!(result instanceof Result.Written)) {
-                onFailure(log, result);
+              if (result instanceof Result.Written) {
+                return send(log, List.of()).thenAccept(after -> learn(id, after));
               }
+              onFailure(log, result);
+              return Steps.done();
             });
   }
 
+  private void learn(int id, Result result) {
+    if (result instanceof Result.Offsets(List<GroupOffset> now)) {
+      seen.learn(id, now);
+    }
+  }
+
+  /** With no grants it changes nothing, and is answered with the current ones. */
   private CompletableFuture<Result> send(List<Partition> log, List<GroupOffset> current) {
     List<GroupOffset> offsets = new ArrayList<>();
     for (Partition it : log) {
@@ -251,6 +281,9 @@ final class GroupOffsets {
         .thenAccept(
             result -> {
               if (result instanceof Result.Offsets(List<GroupOffset> found)) {
+                if (!connection.hasUnread()) {
+                  seen.learn(groupOf(first), found);
+                }
                 for (int i = 0; i < log.size(); i++) {
                   log.get(i).offset = log.get(i).shown(found.get(i).offset());
                   log.get(i).note = found.get(i).note();

@@ -43,6 +43,7 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -207,6 +208,42 @@ class ConsumerPortIT {
       assertThat(kafka.describeTopics(Set.of(topic)).allTopicNames().get().get(topic).partitions())
           .hasSize(2);
     }
+  }
+
+  /**
+   * A node cannot tell how long a request was on its way, only whether its client sends another.
+   */
+  @Test
+  void aCommitThatMayBeLateChangesNothingUntilItIsSentAgain() throws Exception {
+    cluster.send(topic, 9);
+    cluster.copy(topic, 1);
+    try (var consumer = consumer();
+        RawClient old = new RawClient(cluster.consumerPort());
+        RawClient unused = new RawClient(cluster.consumerPort())) {
+      long start = read(consumer, 9).getFirst().offset();
+      assertThat(List.of(commit(old, start), commit(old, start + 1))).containsOnly(Errors.NONE);
+      consumer.commitSync(Map.of(first, new OffsetAndMetadata(start + 1)));
+
+      assertThat(List.of(commit(old, start + 9), commit(unused, start + 9)))
+          .containsOnly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      assertThat(consumer.committed(Set.of(first)).get(first).offset()).isEqualTo(start + 1);
+      assertThat(commit(old, start + 9)).isEqualTo(Errors.NONE);
+    }
+    StockClient.PYTHON.assumeInstalled();
+    String blind =
+        "from confluent_kafka import *; print(Consumer({'bootstrap.servers': '%s', 'group.id': 'reports'}).commit(offsets=[TopicPartition('%s', 0, 0)], asynchronous=False))"
+            .formatted(cluster.consumerPorts(), topic);
+    try (Program program = new Program(cluster, List.of(StockClient.PYTHON.path(), "-c", blind))) {
+      assertThat(program.awaitOutput()).contains("error=None");
+    }
+  }
+
+  private Errors commit(RawClient client, long offset) throws Exception {
+    var place = new OffsetCommitRequestPartition().setCommittedOffset(offset);
+    var places = new OffsetCommitRequestTopic().setName(topic).setPartitions(List.of(place));
+    client.send(new OffsetCommitRequestData().setGroupId("reports").setTopics(List.of(places)), 8);
+    var answer = (OffsetCommitResponseData) client.receive();
+    return Errors.forCode(answer.topics().getFirst().partitions().getFirst().errorCode());
   }
 
   @Test
