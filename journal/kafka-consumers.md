@@ -42,7 +42,7 @@ A commit replaces the group's slices in a partition with one that has no worker.
 - **An overtaken group** has no cursors. To say "no offset" would send its consumers past the gap, so that is an error.
 - **Workers.** A commit cannot wait out a lease, so it is refused while a slice has a worker.
 
-**Wrong guess.** That a start at the time 1 would reach the logs as it was. The controller turns every time of day into one of the logs', and made it 0.
+**Wrong guesses.** That the grant was enough: a commit can also be late [on its way to the port](bugs/late-kafka-commit-wins.md). And that a start at the time 1 would reach the logs as it was. The controller turns every time of day into one of the logs', and made it 0.
 
 ## Other clients
 

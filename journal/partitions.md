@@ -68,14 +68,14 @@ The copy was back at 0.1 s as each sale ended. By the gate's words it failed in 
 
 **Wrong guesses.** That the copiers' group held native workers back, or that the node was slow to write to them. Both came from reading those traces as the ledger's. And that dropping the cache would show in the times: it did not.
 
-[A third of the sale](trials/partitions-third-sale.yaml) ran on 11 cores of a shared machine, with one copier and under 1% stolen. One run of each, before writes were deferred:
+[A third of the sale](trials/partitions-third-sale.yaml) ran twice on 11 cores of a shared machine, with one copier and under 1% stolen. In the second round a build shared three of those cores, and the two runs with a copy had syncs of over 100 ms. They show no gain from either change, and are too few to rule out a loss.
 
-| | no copy | the copy at ca96e622 | with the cache dropped |
-| --- | --- | --- | --- |
-| other keys' p99 in the worst second, ms | 38 | 42 | 113 |
-| brokers' CPU for a message, µs | 35 | 41 | 49 |
-| clients' CPU, which the change cannot move | 35 | 33 | 38 |
-| the copy's worst lag in the sale, s | | 0.34 | 0.69 |
+| | no copy | the copy at ca96e622 | with the cache dropped | and with writes deferred |
+| --- | --- | --- | --- | --- |
+| other keys' p99 in the worst second, ms | 38; 89 | 42; 208 | 113; not run | not run; 190 |
+| brokers' CPU for a message, µs | 35; 35 | 41; 40 | 49 | 38 |
+| clients' CPU, which neither change can move | 35; 35 | 33; 32 | 38 | 30 |
+| the copy's worst lag in the sale, s | | 0.34; 0.44 | 0.69 | 0.72 |
 
 ### A small sale
 
