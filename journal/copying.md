@@ -18,7 +18,7 @@ With 8 GB on each node, fb4bf858 refilled a wiped node at 134 MB/s, and drained 
 | **Several requests in flight, and whole files from each peer** | Chosen |
 
 **One measure yields to everything.** A commit can wait behind a copy at the source's disk, on the connection that they share, or at the receiver's disk. The time from asking for a chunk to its sync covers all three.
-`CopyWindow` grows by a chunk at each sync while that is under 15 ms plus two of the quickest syncs, and otherwise shrinks by a quarter. One chunk is the old design, so a copy never starves. Sixteen is the most, and at most four are unanswered, since a connection between nodes drops what exceeds 4 MiB.
+`CopyWindow` grows by a chunk at each sync while that is under 15 ms plus two syncs of one chunk, and otherwise shrinks by a quarter. One chunk is the old design, so a copy never starves. Sixteen is the most, and at most four are unanswered, since a connection between nodes drops what exceeds 4 MiB.
 
 **The second peer first lists its segments.** It is often the dead one, and it may have compacted differently. To try it blindly would cost most refills a second, and have it suspect files that it had yet to close.
 
@@ -51,5 +51,6 @@ A drain also pauses about 2 s for each log, while the new replica takes its open
 ## Wrong guesses
 
 - The window first allowed twice the quickest chunk, plus 10 ms. A stream that begins beside another takes that one's queue for the least, and doubles it. On a simulated link of 20 ms a chunk, two streams queued for 79 ms, and 139 with no shrinking at all. So only syncs are now allowed for. The price: over a link with a round trip of 15 ms, each stream keeps to one chunk.
+- It then allowed for the quickest sync. But the streams share a queue, so some syncs find their work done. On a simulated disk of 10 ms, one such sync held the window at one chunk for good.
 - An urgent chunk lifted the limit for one request, as before. With a window, the next request then paused the stream again, and `ThrottledRefillTest` failed.
 - The two peers were expected to send half each. They share one queue to the disk, so a small index file can take as long as the other's segment.

@@ -74,9 +74,10 @@ class CopyTest {
     assertThat(complaints).isEmpty();
   }
 
-  @Test
-  void chunksShareTheirSyncs() {
-    fill();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void chunksShareTheirSyncs(int seed) {
+    fill(seed, LogSettings.NO_LIMIT);
     wiped.disk.steadySyncTime(10 * MILLISECOND);
     wiped.start();
     cluster.await("it has begun", () -> !fetches.isEmpty());

@@ -21,7 +21,9 @@ final class CopyWindow {
 
   private final int mostChunks;
   private int chunks = 1;
-  private long quickestSyncNanos = Long.MAX_VALUE;
+
+  /** What a sync takes with a window of one. Not the quickest: some find their work done. */
+  private long leanSyncNanos;
 
   CopyWindow(long mostBytes) {
     this.mostChunks = Math.clamp(mostBytes / Download.CHUNK_BYTES, 1, Integer.MAX_VALUE);
@@ -33,8 +35,10 @@ final class CopyWindow {
 
   /** A sync took so long, and ended so long after the first of its chunks was asked for. */
   void onSynced(long syncNanos, long chunkNanos) {
-    quickestSyncNanos = Math.min(quickestSyncNanos, syncNanos);
-    boolean queued = chunkNanos > 2 * quickestSyncNanos + QUEUED_NANOS;
+    // A wider window only lowers it, so that one slow sync is not allowed for ever.
+    leanSyncNanos =
+        chunks == 1 ? syncNanos : Math.min(leanSyncNanos, (7 * leanSyncNanos + syncNanos) / 8);
+    boolean queued = chunkNanos > 2 * leanSyncNanos + QUEUED_NANOS;
     chunks = Math.clamp(queued ? chunks * 3 / 4 : chunks + 1, 1, mostChunks);
   }
 }
