@@ -11,47 +11,30 @@ import java.util.function.Consumer;
  * at a time may add. The loop takes no lock, and nothing is kept between batches.
  */
 final class Batcher<T> implements Runnable {
-  /** It is urgent if it or an earlier one has asked for the loop's next turn. */
-  private record Added<T>(T item, int index, boolean isUrgent, Added<T> previous) {}
+  private record Added<T>(T item, int index, Added<T> previous) {}
 
   private final AtomicReference<Added<T>> last = new AtomicReference<>();
   private final Executor loop;
-  private final Executor later;
   private final Consumer<List<T>> onBatch;
 
   Batcher(Executor loop, Consumer<List<T>> onBatch) {
-    this(loop, loop, onBatch);
-  }
-
-  /** A batch with no urgent item is given to the same loop through {@code later}. */
-  Batcher(Executor loop, Executor later, Consumer<List<T>> onBatch) {
     this.loop = loop;
-    this.later = later;
     this.onBatch = onBatch;
   }
 
+  /** If this throws, the item has not been added. */
   void add(T item) {
-    add(item, true);
-  }
-
-  /** An urgent item takes the earlier ones with it. If this throws, it has not been added. */
-  void add(T item, boolean isUrgent) {
     Added<T> previous = last.get();
-    if (previous != null && isUrgent && !previous.isUrgent) {
-      loop.execute(this); // If that runs first, the item begins a batch.
-    }
     if (previous == null
-        || !last.compareAndSet(
-            previous,
-            new Added<>(item, previous.index + 1, isUrgent || previous.isUrgent, previous))) {
-      begin(item, isUrgent);
+        || !last.compareAndSet(previous, new Added<>(item, previous.index + 1, previous))) {
+      begin(item);
     }
   }
 
-  private void begin(T item, boolean isUrgent) {
-    last.set(new Added<>(item, 0, isUrgent, null));
+  private void begin(T item) {
+    last.set(new Added<>(item, 0, null));
     try {
-      (isUrgent ? loop : later).execute(this);
+      loop.execute(this);
     } catch (RuntimeException | Error e) {
       last.set(null); // Or later items would wait for a task that never comes.
       throw e;

@@ -82,43 +82,12 @@ class QuietFirstTest {
   }
 
   @Test
-  void onAFullLoopASurgeWaitsAndAnotherKeyDoesNot() {
-    wire.isUp = true;
-    send("sale", 100);
-    wire.appended.clear();
-    answered.clear();
-    fake.isFull = true;
-
-    send("sale", 500);
-    assertThat(wire.appended).isEmpty();
-    send("quiet", 1);
-    assertThat(wire.appended).hasSize(501);
-    assertThat(answered).containsExactly("quiet-0");
-
-    runLastTasks();
-    assertThat(of("sale", answered)).isEqualTo(of("sale", wire.appended));
-  }
-
-  @Test
-  void aKeyThatStopsSurgingIsAnsweredInOrderOnAFullLoop() {
-    wire.isUp = true;
-    fake.isFull = true;
-    send("sale", 500);
-    calmDown("sale");
-    runLastTasks();
-
-    assertThat(answered).isEqualTo(values("sale", counts.get("sale")));
-  }
-
-  @Test
-  void anAbortAnswersTheSendsThatAwaitAFullLoop() {
+  void anAbortAnswersTheBacklog() {
     send("sale", 2_000);
-    fake.isFull = true;
-    send("sale", 10);
     producer.abort();
     fake.runTasks();
 
-    assertThat(answered).isEqualTo(values("sale", 2_010));
+    assertThat(answered).isEqualTo(values("sale", 2_000));
   }
 
   @Test
@@ -184,13 +153,11 @@ class QuietFirstTest {
       Message message = Message.of("sale", "order", ("sale-" + i).getBytes(UTF_8));
       sent.add(FakeProducers.sendUntilSaved(producer, message, () -> {}));
       if (i == 2_900) {
-        fake.runTasks();
-        fake.isFull = true; // So the last are still on their way when the others fail.
+        fake.runTasks(); // So the last are still on their way when the others fail.
       }
     }
     fake.now += 2 * SECOND;
     runTimers();
-    runLastTasks();
     comeUp();
 
     assertThat(wire.appended).isEqualTo(values("sale", 3_000));
@@ -307,13 +274,6 @@ class QuietFirstTest {
     List<Runnable> due = List.copyOf(fake.timers);
     fake.timers.clear();
     due.forEach(Runnable::run);
-    fake.runTasks();
-  }
-
-  private void runLastTasks() {
-    fake.isFull = false;
-    fake.tasks.addAll(fake.lastTasks);
-    fake.lastTasks.clear();
     fake.runTasks();
   }
 

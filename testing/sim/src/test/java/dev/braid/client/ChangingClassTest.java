@@ -16,7 +16,6 @@ import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Host;
-import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -24,14 +23,12 @@ import dev.braid.sim.world.Dice;
 import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -55,40 +52,6 @@ class ChangingClassTest {
   private SimCluster cluster;
   private Machine machine;
   private Producer producer;
-
-  /** A loop that is always full: the tasks that are to run last are late, but keep their order. */
-  private record FullLoop(Loop loop, Dice dice, Queue<Runnable> last) implements Loop {
-    @Override
-    public void executeLast(Runnable task) {
-      last.add(task);
-      loop.schedule(dice.between(0, 30 * MILLISECOND), () -> last.remove().run());
-    }
-
-    @Override
-    public boolean isLoaded() {
-      return true;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      loop.execute(task);
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-      loop.schedule(delayNanos, task);
-    }
-
-    @Override
-    public long nanos() {
-      return loop.nanos();
-    }
-
-    @Override
-    public long wallMillis() {
-      return loop.wallMillis();
-    }
-  }
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("braid.seeds", 8));
@@ -125,9 +88,7 @@ class ChangingClassTest {
     cluster = SimCluster.start(world, 3, LogSettings.DEFAULT, Tuning.DEFAULT);
     cluster.admin().createTopic(TOPIC, 1, TopicSettings.DEFAULT.withSplitting(false));
     machine = cluster.client("application");
-    Host plain = machine.boot();
-    Loop loop = new FullLoop(plain.loop(), dice.fork(), new ArrayDeque<>());
-    Host host = new Host(loop, plain.network(), plain.random());
+    Host host = machine.boot();
     Contact contact = new Contact(nodes().stream().map(Machine::address).toList(), "");
     ProducerOptions options =
         ProducerOptions.DEFAULT.withDeadline(Duration.ofSeconds(seed % 2 == 0 ? 1 : 60));

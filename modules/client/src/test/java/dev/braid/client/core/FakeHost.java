@@ -22,11 +22,6 @@ public final class FakeHost implements Loop, Connection {
   public long now = 1;
   public boolean costly;
 
-  /** While it is full, the tasks that are to run last wait here. */
-  public boolean isFull;
-
-  public final Queue<Runnable> lastTasks = new ArrayDeque<>();
-
   /** Runs whenever the clock is read, and may throw. */
   public Runnable onClockRead = () -> {};
 
@@ -49,17 +44,6 @@ public final class FakeHost implements Loop, Connection {
   public void execute(Runnable task) {
     onExecute.run();
     tasks.add(task);
-  }
-
-  @Override
-  public void executeLast(Runnable task) {
-    onExecute.run();
-    (isFull ? lastTasks : tasks).add(task);
-  }
-
-  @Override
-  public boolean isLoaded() {
-    return isFull;
   }
 
   @Override

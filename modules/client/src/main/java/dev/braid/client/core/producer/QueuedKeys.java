@@ -4,10 +4,10 @@ import dev.braid.protocol.model.Position;
 import java.util.Arrays;
 
 /**
- * The keys that have sends in a queue of surges. A key's later sends must join them there, whatever
+ * The keys that have sends in a {@link Backlog}. A key's later sends must join them there, whatever
  * its class has become, or they would overtake. Few keys surge at once, so it searches them all.
  */
-public final class QueuedKeys {
+final class QueuedKeys {
   private long[] keys = new long[1];
 
   /** How many sends had been added, with each key's last. */
@@ -16,12 +16,12 @@ public final class QueuedKeys {
   private long added;
   private long removed;
 
-  public boolean includeKeyOf(Send send) {
+  boolean includeKeyOf(Send send) {
     int index = indexOf(send);
     return index >= 0 && ends[index] > removed;
   }
 
-  public void onAdded(Send send) {
+  void onAdded(Send send) {
     int index = indexOf(send);
     if (index < 0) {
       index = freeIndex();
@@ -31,11 +31,11 @@ public final class QueuedKeys {
   }
 
   /** The oldest send has left the queue. */
-  public void onRemoved() {
+  void onRemoved() {
     removed++;
   }
 
-  public int sends() {
+  int sends() {
     return (int) (added - removed);
   }
 

@@ -114,10 +114,6 @@ abstract class SendQueue {
     return first != null && first.sequence >= usualBelow;
   }
 
-  boolean hasOnlySurgesWaiting() {
-    return waiting > 0 && nextWaiting().sequence >= usualBelow;
-  }
-
   /** Null if there is none. */
   Send first() {
     return first;
