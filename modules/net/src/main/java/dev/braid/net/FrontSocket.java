@@ -19,6 +19,7 @@ final class FrontSocket implements AcceptedListener {
   private long replyBytes;
   private volatile long drainedBytes;
   private boolean isRecalled;
+  private boolean hasBeenRead;
   private boolean isHungUp;
 
   /** On the node's loop, which the socket has just left. */
@@ -71,9 +72,16 @@ final class FrontSocket implements AcceptedListener {
     return hasLeft;
   }
 
+  /** It is read at least once in a stay, so no pace of moves can leave it unread. */
   @Override
   public boolean beforeRead() {
-    return !leave();
+    if (hasBeenRead) {
+      return !leave();
+    } else if (isRecalled) {
+      front.onRecalled(this);
+    }
+    hasBeenRead = true;
+    return true;
   }
 
   @Override

@@ -37,7 +37,7 @@ final class Fronts {
   /** A front may have this part more than its share of the sockets. */
   private static final int UNEVEN_DIVISOR = 8;
 
-  private static final long STOP_NANOS = Clock.SECOND;
+  private static final long STOP_NANOS = 3 * Clock.SECOND;
   private static final long NOT_ASKED = Long.MAX_VALUE;
 
   /** The node's side of one front. */

@@ -54,7 +54,7 @@ class FrontsTest implements Connection.Listener {
       address = new Address(free.getInetAddress().getHostAddress(), free.getLocalPort());
     }
     node.listen(address, NodeThreads.STRANGERS, () -> this);
-    repeat(1, () -> LockSupport.parkNanos(300_000));
+    repeat(1, () -> LockSupport.parkNanos(Clock.MILLISECOND)); // Longer than any nap.
   }
 
   @AfterEach
@@ -83,7 +83,8 @@ class FrontsTest implements Connection.Listener {
   void aFrontThatIsFullSharesItsSocketsWithAnother() throws IOException {
     List<Client> clients = onFronts(8, 1);
     repeat(
-        Clock.MILLISECOND, () -> fronts.links.get(0).order(() -> LockSupport.parkNanos(700_000)));
+        Clock.MILLISECOND,
+        () -> fronts.links.get(0).order(() -> LockSupport.parkNanos(Clock.MILLISECOND)));
 
     while (onLoop(fronts::sockets).get(1) < 3) {
       for (Client client : clients) {
@@ -178,7 +179,11 @@ class FrontsTest implements Connection.Listener {
   void aRequestWaitsForLittleOfAnotherPrincipalsFlood() throws Exception {
     List<Client> clients = onFronts(41);
     Client honest = clients.remove(40);
-    clients.forEach(it -> loop.execute(() -> it.connection.chargeTo("flood")));
+    for (Client client : clients) {
+      loop.execute(() -> client.connection.chargeTo("flood"));
+      loop.execute(() -> client.connection.send(new byte[0]));
+      receive(client.socket);
+    }
     AtomicInteger dearServed = new AtomicInteger();
     CompletableFuture<Integer> cheapServed = new CompletableFuture<>();
     handler =
