@@ -15,6 +15,7 @@ final class Front implements SocketWork.Clients {
   final ReadCredit credit;
   final Mailbox fromNode;
   final Mailbox toNode;
+  final CoreUse coreUse;
 
   /** Not to be used on this thread. */
   private final ClientWrites nodeWrites;
@@ -36,6 +37,7 @@ final class Front implements SocketWork.Clients {
     credit = new ReadCredit(clients.reads(), limits, fronts);
     fromNode = new Mailbox(loop);
     toNode = new Mailbox(node.loop);
+    coreUse = new CoreUse(loop::load, node.gate.threadCpuNanos());
     nodeWrites = node.clients.writes();
   }
 
@@ -50,6 +52,7 @@ final class Front implements SocketWork.Clients {
   /** Replies go first, since they have waited for a commit already. */
   @Override
   public void read() {
+    coreUse.sample();
     fromNode.collect();
     write();
     clients.reads().serveFor(SocketWork.CLIENTS_NANOS);

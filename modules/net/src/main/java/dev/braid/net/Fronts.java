@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Decides which loop has each client's socket. While the node's loop is loaded, a socket that it
@@ -39,6 +40,17 @@ final class Fronts {
 
   private static final long STOP_NANOS = 3 * Clock.SECOND;
   private static final long NOT_ASKED = Long.MAX_VALUE;
+
+  /** What a loaded loop must also show, before its sockets move. */
+  record Gate(LongSupplier threadCpuNanos, double leastReadsPerSecond) {
+    /** Nothing, so that a test with a few sockets can reach the fronts on any machine. */
+    static final Gate OPEN = new Gate(System::nanoTime, 0);
+
+    /** That it computes, and that its clients' packets are enough for a front to save much. */
+    static Gate by(LongSupplier threadCpuNanos) {
+      return new Gate(threadCpuNanos, READS_PER_FRONT);
+    }
+  }
 
   /** The node's side of one front. */
   static final class Link {
@@ -88,7 +100,7 @@ final class Fronts {
 
     /** On the front. */
     private void answer() {
-      double frontsLoad = front.loop.load();
+      double frontsLoad = front.coreUse.load();
       long frontsWaitNanos = front.waitNanos();
       front.toNode.add(
           () -> {
@@ -104,11 +116,18 @@ final class Fronts {
     }
   }
 
+  /** Of the node's loop. */
+  final CoreUse coreUse;
+
   private final NettyLoop loop;
+  private final double leastReads;
   final List<Link> links = new ArrayList<>();
 
   /** The sum of the loads of the node's loop and its fronts, averaged. */
   private double meanLoad;
+
+  /** Its clients' reads a second, likewise. */
+  private double meanReads;
 
   /** Of the fronts alone, over a shorter time. */
   private double frontsLoad;
@@ -121,13 +140,18 @@ final class Fronts {
 
   Fronts(NodeSockets node, int count, BufferLimits limits, Consumer<Throwable> onFailure) {
     this.loop = node.loop;
+    this.coreUse = new CoreUse(loop::load, node.gate.threadCpuNanos());
+    this.leastReads = node.gate.leastReadsPerSecond();
     while (links.size() < count) {
       links.add(new Link(new Front(node, count, limits, onFailure)));
     }
   }
 
   boolean areWanted() {
-    return loop.isLoaded() && !isStopped;
+    return !isStopped
+        && loop.isLoaded()
+        && loop.clientReadsPerSecond() >= leastReads
+        && coreUse.load() > (isSurveying ? Pace.LOADED_UNTIL : Pace.LOADED_FROM);
   }
 
   /** Uses at least so many, if it has them. */
@@ -145,6 +169,7 @@ final class Fronts {
     chosen.staying.add(connection);
     chosen.sockets++;
     meanLoad = Math.max(meanLoad, 1);
+    meanReads = Math.max(meanReads, leastReads);
     surveySoon();
     return chosen;
   }
@@ -166,11 +191,12 @@ final class Fronts {
     }
     double load = busy.stream().mapToDouble(it -> it.load).sum();
     frontsLoad += (load - frontsLoad) / SURVEYS_OF_FRONTS_LOAD;
-    meanLoad += (loop.load() + load - meanLoad) / SURVEYS_REMEMBERED;
+    meanLoad += (coreUse.load() + load - meanLoad) / SURVEYS_REMEMBERED;
+    meanReads += (loop.clientReadsPerSecond() - meanReads) / SURVEYS_REMEMBERED;
     use(Math.max(loop.clientReadsPerSecond() / READS_PER_FRONT, frontsLoad / LOAD_PER_FRONT));
     // What a front has over its share comes back, and moves on if the loop is still loaded.
     int staying = busy.stream().mapToInt(it -> it.staying.size()).sum();
-    boolean isCalm = meanLoad < Pace.LOADED_FROM && !loop.isLoaded();
+    boolean isCalm = (meanLoad < Pace.LOADED_FROM || meanReads < leastReads / 2) && !areWanted();
     int share = isCalm ? 0 : staying / used + staying / used / UNEVEN_DIVISOR + 1;
     for (Link link : busy) {
       link.recall(Math.min(link.staying.size() - share, RECALLS));

@@ -13,11 +13,14 @@ final class NodeSockets implements SocketWork.Clients {
   final ClientSockets clients;
   final Fronts fronts;
 
+  final Fronts.Gate gate;
+
   private final IoThreads ioThreads;
   private final Queue<NettyConnection> peersToWrite;
 
   /** With so many of each. */
-  NodeSockets(int helpers, BufferLimits limits, Consumer<Throwable> onFailure) {
+  NodeSockets(int helpers, BufferLimits limits, Fronts.Gate gate, Consumer<Throwable> onFailure) {
+    this.gate = gate;
     loop = NettyLoop.ofNode("braid-loop", this, onFailure);
     peersToWrite = loop.sockets.toWrite;
     clients =
@@ -34,6 +37,7 @@ final class NodeSockets implements SocketWork.Clients {
     if (loop.isLoaded() && hasLargeWrite()) {
       ioThreads.writeToPeers(peersToWrite, loop);
     }
+    fronts.coreUse.sample();
     fronts.collect();
     clients.reads().serveFor(SocketWork.CLIENTS_NANOS);
     clients.slowClients().trim();
