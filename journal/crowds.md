@@ -22,6 +22,8 @@ A dial takes several passes through its loop's tasks before its hello leaves. Wi
 
 Those 43 s are spent computing. Half of a client's loop goes on the timeouts and hedges of its 4,000 producers' waiting sends, and the cold nodes have less than half a core each.
 
+**Not measured:** such a crowd with TLS, whose dials were paced already; a cold start at the full load; and a zone's return.
+
 ## A full node refused its operator
 
 **The problem.** Once clients held all of a node's connections, `cluster health` was refused like any other, and no alert said why sends were failing. With credentials one principal cannot take the last seat, but several can, and an operator may be the crowd's principal.

@@ -22,4 +22,4 @@ While 32 dials of a node hang, for up to 3 s, that loop's next dial of it waits,
 
 ## Test
 
-`CrowdTest`.
+`CrowdTest`, and [the script](../../testing/repro/stress/crowd-never-comes-back).
