@@ -19,8 +19,11 @@ A dial takes several passes through its loop's tasks before its hello leaves. Wi
 | --- | ---: | ---: | --- | ---: |
 | before | 764,000 | 3,100 | not in 73 s | 26,153 |
 | after | 70,000; 75,000 | under 310 | 43 s; 48 s, under a profiler | 0 |
+| after, on a later commit, beside other busy processes | 34,000 | under 290 | **not in 64 s,** when we stopped it | 4,715 |
 
 Those 43 s are spent computing. Half of a client's loop goes on the timeouts and hedges of its 4,000 producers' waiting sends, and the cold nodes have less than half a core each.
+
+**So the collapse is gone, but the margin is not there.** In the last run the crowd was coming back, at only 300 to 700 dials a second. A turn lasts three passes through a late loop's tasks, so a higher limit for plain dials, or fewer passes, is the next thing to try.
 
 **Not measured:** such a crowd with TLS, whose dials were paced already; a cold start at the full load; and a zone's return.
 

@@ -48,7 +48,7 @@ Producers with TLS send to one leader of three nodes, with data in memory, under
 
 Fronts were used from 30,000. **The host was slower in the first run's last three steps:** its producers, which had not changed, took 14 to 59% more. So the fall in total CPU is not shown, and a part of the loop's is noise. The prototype had taken a quarter off the loop.
 
-**With none to spare, fronts lose.** 2,000 producers, and three cores for everything, though each node was told that it had eight. At 20,000 a second the cores were full.
+**With none to spare, fronts lose.** 2,000 producers, and three cores for everything, though each node was told that it had eight. Simulations of lower priority shared those cores.
 
 | at 20,000 a second | in all | median delivery, ms |
 | --- | --- | --- |

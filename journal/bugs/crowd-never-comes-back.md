@@ -19,6 +19,7 @@ A loop has at most 32 dials of one node under way ([the options](../crowds.md)).
 ## Cost
 
 While 32 dials of a node hang, for up to 3 s, that loop's next dial of it waits, as it did with TLS.
+A starved client comes back slowly: on three shared cores, where the script asks for four, one run in three still failed sends.
 
 ## Test
 
