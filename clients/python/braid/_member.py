@@ -81,6 +81,7 @@ class Member:
         with watchdog.running():
             while not self._stopping:
                 self._gateways.back_off()
+                watchdog.mend()
                 stream = self._stream = _Stream(self, submit)
                 try:
                     self._gateways.run("Consume", stream)

@@ -5,9 +5,11 @@ This runs in the watchdog's processes, where no handler can keep the interpreter
 
 import contextlib
 import logging
+import math
 import os
 import pickle
 import queue
+import re
 import signal
 import sys
 import threading
@@ -20,7 +22,9 @@ from . import braid_pb2 as wire
 from ._cluster import Gateways, SilenceError
 from ._types import BraidError
 
-READY = b"ready\n"
+# Each says on standard output when it last ran, since the workers' process may read that much later.
+BEAT = re.compile(rb"watchdog ([01]) ran at (\d+\.\d+)\n")
+_BEAT_SECONDS = 0.5
 
 # At once, since there is no time to try them in turn. Even one address may be a balancer's.
 _VOUCHERS = 2
@@ -116,6 +120,12 @@ def _is_stopped(process: int) -> bool:
         return False
 
 
+def _beat(index: int) -> None:
+    """The first says that this process is ready. None waits for room, or for a reader."""
+    with contextlib.suppress(OSError):
+        os.write(sys.stdout.fileno(), b"watchdog %d ran at %.3f\n" % (index, time.monotonic()))
+
+
 def serve(worker: int, twin: int) -> None:
     """Follows the plans on standard input. That ends with the workers' process, and so do this one and any twin."""
     logging.disable()
@@ -138,8 +148,13 @@ def serve(worker: int, twin: int) -> None:
 
     reader = threading.Thread(target=read, daemon=True)
     reader.start()
-    os.write(sys.stdout.fileno(), READY)
+    beat_at = time.monotonic()
+    if sys.platform != "win32":
+        os.set_blocking(sys.stdout.fileno(), False)
     while reader.is_alive():
+        if time.monotonic() >= beat_at:
+            _beat(0 if twin or sys.platform == "win32" else 1)
+            beat_at = math.inf if sys.platform == "win32" else time.monotonic() + _BEAT_SECONDS
         for vouchers in streams.copy().values():
             vouchers.start_if_wanted()
         time.sleep(_POLL_SECONDS)

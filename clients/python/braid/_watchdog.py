@@ -5,10 +5,10 @@ Nor could it replace a process then, so each of the two is told everything, and 
 
 import contextlib
 import itertools
+import math
 import multiprocessing.spawn
 import os
 import pickle
-import signal
 import subprocess
 import sys
 import threading
@@ -16,7 +16,7 @@ import time
 from collections.abc import Iterator
 from typing import BinaryIO
 
-from . import _vouchers
+from . import _lifeline, _vouchers
 from ._cluster import Gateways, log
 
 # A signal to the whole group or service leaves it running, since workers finish their calls before they stop.
@@ -38,10 +38,11 @@ from {_vouchers.__name__} import serve
 serve(worker, twin)"""
 
 _RESTART_SECONDS = 1
+_START_MILLIS = 60_000
 _EXIT_SECONDS = 1
 
-# One that reads nothing from a full pipe for so long is frozen. Its workers wait until then.
-_FROZEN_MILLIS = 5_000
+# One that has not run for a whole lease is frozen. So is one that leaves its pipe full, while its workers wait.
+_FROZEN_MILLIS = 2_000
 
 _Opening = tuple[Gateways, bytes]
 
@@ -78,27 +79,42 @@ class _Process:
             self._child = subprocess.Popen(command, stdin=first, stdout=subprocess.PIPE, bufsize=0, pass_fds=passed)
         self._streams: set[int] = set()
         self._is_armed = False
+        self._ran_at: dict[BinaryIO, float] = {}
+        assert self._child.stdout
+        self._beats = self._child.stdout
         if sys.platform != "win32":
-            for it in self._inputs:
+            for it in *self._inputs, self._beats:
                 os.set_blocking(it.fileno(), False)
         self._await_ready()
 
     def _await_ready(self) -> None:
-        assert self._child.stdout
-        ready = (line for line in self._child.stdout if line.endswith(_vouchers.READY))
-        if not all(next(ready, None) for _ in self._inputs):
-            self.close()
-            raise OSError(f"it ended with status {self._child.returncode}")
+        for _ in range(_START_MILLIS):
+            if not self._hear():
+                break
+            if len(self._ran_at) == len(self._inputs):
+                return
+            time.sleep(0.001)
+        self.close()
+        raise OSError(f"it never got ready, and ended with status {self._child.returncode}")
+
+    def _hear(self) -> bool:
+        """False once both have ended."""
+        said: bytes | None = self._beats.read(1 << 20)
+        self._ran_at.update((self._inputs[int(it)], float(at)) for it, at in _vouchers.BEAT.findall(said or b""))
+        return said != b""
+
+    def _sound(self) -> list[BinaryIO]:
+        """Those that listen and have run lately, however long this process has been kept from asking."""
+        since = -math.inf if sys.platform == "win32" else time.monotonic() - _FROZEN_MILLIS / 1000
+        if min(self._ran_at.values()) < since:
+            self._hear()
+        return [it for it in self._listening if self._ran_at[it] >= since]
 
     def arm(self, is_in_a_call: bool) -> None:
         """Has Linux kill this process if both of those end during a call, whose messages may then go to another."""
-        if sys.platform == "linux" and is_in_a_call != self._is_armed:
-            import fcntl
-
+        if is_in_a_call != self._is_armed:
             self._is_armed = is_in_a_call
-            fcntl.fcntl(self._lifeline, fcntl.F_SETOWN, os.getpid())
-            fcntl.fcntl(self._lifeline, fcntl.F_SETSIG, signal.SIGKILL)
-            fcntl.fcntl(self._lifeline, fcntl.F_SETFL, os.O_ASYNC if is_in_a_call else 0)
+            _lifeline.arm(self._lifeline, is_in_a_call)
 
     def tell(self, key: int, opening: _Opening, plan: _vouchers.Plan | None) -> None:
         """It forgets one of the two that does not listen."""
@@ -112,10 +128,10 @@ class _Process:
                 self._listening.remove(pipe)
 
     def is_whole(self) -> bool:
-        return self._listening == self._inputs
+        return self._sound() == self._inputs
 
     def listens(self) -> bool:
-        return bool(self._listening)
+        return bool(self._sound())
 
     def close(self) -> None:
         self.arm(False)
@@ -127,8 +143,7 @@ class _Process:
             self._child.wait()
 
     def close_pipes(self) -> None:
-        assert self._child.stdout
-        for it in *self._inputs, self._lifeline, self._child.stdout:
+        for it in *self._inputs, self._lifeline, self._beats:
             it.close()
 
 
@@ -146,6 +161,7 @@ class _Watchdog:
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
+        _lifeline.admit_signal()
         with self._lock:
             if not self._is_listening():
                 self._restart()
@@ -177,10 +193,19 @@ class _Watchdog:
                 self._plans[key] = opening, plan
             self._process.arm(self._is_in_a_call())
             self._process.tell(key, opening, plan)
-            is_due = not self._process.is_whole() and time.monotonic() >= self._restart_at
-            if is_due or not (self._is_listening() or self._failure):
-                self._restart()
+            self._mend()
             return self._is_listening()
+
+    def mend(self) -> None:
+        """For a worker that has no stream, and so nothing to tell."""
+        with self._lock:
+            self._mend()
+
+    def _mend(self) -> None:
+        if self._process and not self._process.is_whole():
+            is_urgent = not (self._is_listening() or self._failure)
+            if is_urgent or time.monotonic() >= self._restart_at:
+                self._restart()
 
     def _is_in_a_call(self) -> bool:
         return any(plan.end for _, plan in self._plans.values())

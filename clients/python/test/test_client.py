@@ -44,6 +44,10 @@ def children_of(process):
     return [int(it) for it in subprocess.run(["pgrep", "-P", str(process)], stdout=subprocess.PIPE).stdout.split()]
 
 
+def eventually(condition):
+    return any(condition() or time.sleep(0.1) for _ in range(600))
+
+
 def read(topic, count, cluster=CLUSTER, before=lambda batch: None):
     got = []
 
@@ -435,6 +439,49 @@ class ClientTest(unittest.TestCase):
                 os.kill(it, signal.SIGKILL)
             self.assertEqual(worker.wait(60), -signal.SIGKILL)
 
+    def test_nor_does_one_in_a_containers_first_process_whatever_it_does_with_signals(self):
+        container = "unshare", "--map-root-user", "--pid", "--fork", "--kill-child"
+        ignore = "for it in range(signal.SIGRTMIN, signal.NSIG): signal.signal(it, signal.SIG_IGN)"
+        for prelude in "", ignore, "signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())":
+            with self.subTest(prelude), self.locked_worker(container, f"import signal\n{prelude}") as (worker, both, _):
+                for it in both:
+                    os.kill(it, signal.SIGKILL)
+                self.assertEqual(worker.wait(60), 60)
+
+    def test_a_watchdog_that_froze_while_the_lock_was_kept_is_replaced_before_the_next_call(self):
+        watchdog, opening = braid._watchdog.watchdog, (braid._cluster.Gateways(CLUSTER), b"")
+        for index in 0, 1:
+            with self.subTest(index=index), watchdog.running():
+                old = watchdog._process
+                frozen = [old._child.pid, *children_of(old._child.pid)][index]
+                os.kill(frozen, signal.SIGSTOP)
+                self.assertTrue(eventually(lambda frozen=frozen: braid._vouchers._is_stopped(frozen)))
+                ctypes.PyDLL(None).sleep(3)
+                self.assertTrue(watchdog.tell(next(watchdog.keys), opening, braid._vouchers.Plan(1, 2)))
+                self.assertIsNot(watchdog._process, old)
+
+    def test_a_frozen_watchdog_is_replaced_while_no_gateway_answers(self):
+        with socket.socket() as refusing:
+            refusing.bind(("127.0.0.1", 0))
+            address = f"127.0.0.1:{refusing.getsockname()[1]}"
+            with subprocess.Popen([sys.executable, "-c", LOCKED_WORKER, address], stderr=subprocess.PIPE) as worker:
+                try:
+                    worker.stderr.readline()  # It has failed to connect, so its watchdogs are ready.
+                    self.assertTrue(eventually(lambda: children_of(worker.pid)))
+                    frozen = children_of(worker.pid)[0]
+                    os.kill(frozen, signal.SIGSTOP)
+                    if not eventually(lambda: frozen not in children_of(worker.pid)):
+                        os.kill(frozen, signal.SIGKILL)
+                        self.fail("it is still there")
+                    self.assertTrue(children_of(worker.pid))
+                finally:
+                    worker.kill()
+
+    def test_watchdogs_that_run_are_not_taken_for_frozen(self):
+        with braid._watchdog.watchdog.running():
+            time.sleep(3)
+            self.assertTrue(eventually(braid._watchdog.watchdog._process.is_whole))
+
     def test_both_watchdogs_are_replaced_before_the_next_call(self):
         watchdog, opening = braid._watchdog.watchdog, (braid._cluster.Gateways(CLUSTER), b"")
         with watchdog.running():
@@ -447,7 +494,7 @@ class ClientTest(unittest.TestCase):
             self.assertIsNot(watchdog._process, old)
 
     @contextlib.contextmanager
-    def locked_worker(self):
+    def locked_worker(self, launcher=(), prelude=""):
         """It is in a call. Its gateway ends every stream of a voucher at once."""
 
         def consume(requests, context):
@@ -471,10 +518,11 @@ class ClientTest(unittest.TestCase):
         gateway = grpc.server(ThreadPoolExecutor(8), [grpc.method_handlers_generic_handler("braid.v1.Braid", methods)])
         port = gateway.add_insecure_port("127.0.0.1:0")
         gateway.start()
-        with subprocess.Popen([sys.executable, "-c", LOCKED_WORKER, f"127.0.0.1:{port}"]) as worker:
+        words = *launcher, sys.executable, "-c", prelude + LOCKED_WORKER, f"127.0.0.1:{port}"
+        with subprocess.Popen(words) as worker:
             try:
                 self.assertTrue(is_vouched_anew())
-                [child] = children_of(worker.pid)
+                [child] = children_of(children_of(worker.pid)[0] if launcher else worker.pid)
                 yield worker, [child, *children_of(child)], is_vouched_anew
             finally:
                 worker.kill()
