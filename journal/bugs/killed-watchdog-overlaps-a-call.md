@@ -22,9 +22,9 @@ A call could also begin just after the child had died, with none running.
 ## Fix
 
 - The child forks a twin. Each gets every plan through a pipe of its own, and each vouches. So either may be killed or frozen, and both are replaced once the lock is free.
-- If both end during a call, Linux kills the worker's process. They hold a pipe open, and its closing sends `SIGKILL` (`F_SETSIG`), which needs no lock. The worker has then failed, and no call of its own overlaps the next.
+- If both end during a call, Linux kills the worker's process. They hold a pipe open, and its closing sends `SIGKILL` (`F_SETSIG`), which needs no lock; [PID 1 needs another signal](first-process-outlives-its-watchdogs.md). The worker has then failed, and no call of its own overlaps the next.
 - No call begins until one of them has been told. If none is left and none can start, `run` raises `RuntimeError`.
-- Both ignore `SIGHUP`, `SIGQUIT`, `SIGUSR1` and `SIGUSR2`, which a program may handle. One that reads nothing from a full pipe for 5 s is replaced.
+- Both ignore `SIGHUP`, `SIGQUIT`, `SIGUSR1` and `SIGUSR2`, which a program may handle. One that has not run for 2 s [is replaced](frozen-watchdog-is-not-replaced.md).
 
 | option | why not |
 | --- | --- |
