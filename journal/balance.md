@@ -30,11 +30,25 @@ They used [this patch](trials/balance/with-switches.patch) on 1b82f54f, whose `-
 | no hand-overs | 280 | 31,000 | 4.6; 7.5 | 1 | 13.3 | 6.0 | 6.3% |
 | no lending | 245 | 33,000 | 4.3; 5.7 | 1 | 2.8 | 10.7 | 1.6% |
 | children placed by load alone | 245 | 41,000 | 4.4; 7.0 | 2 | 9.5 | 10.2 | 4.6% |
+| shedding and admission by delay alone | 247 | 33,000 | 4.6; 5.8 | 2 | 6.3 | 9.7 | 3.6% |
+| no longer average | 243 | 25,000 | 4.1; 6.5 | 1 | 9.0 | 9.7 | 3.7% |
 | no `LoadShedder`, and no slow machine gives way | 249 | 29,000 | 4.2; 5.6 | 1 | 7.8 | 8.7 | 3.4% |
 
 Lending gained nothing here, and redirected 3% more of the sends. It stays for a log whose replicas are all slow, which no hand-over can help (`BalanceTest`). No run is long enough for anything to go home.
 
 **One run differs from the next by more than most rows do.** Two builds with the same rules, and a few more bytes in a heartbeat, had waited 104,000 and 197,000 on one seed. So the table shows a gain before the kill, and little that is sure after it.
+
+`slow-machines` itself ran once on each of two seeds, with dealing off and on. Three runs were stopped once they had failed.
+
+| seed | off | on |
+| --- | --- | --- |
+| 1 | 8.6 s and rising, at second 17 | **4.8 s, and recovered** |
+| 2 | 6.0 s and rising; 88,000 waiting at second 13 | 5.1 s and rising; **165,000** waiting by then |
+
+On seed 2, eight seals and five elections came in the second after the failover, before the reports showed that no node had room.
+
+**Ten real nodes on three cores,** with 2,000 messages a second for 70 s, are all as starved, and yet each is the fullest now and then. They made 21 seals. So a loan now needs a difference of 30 points in the longer average.
+The same run then made no seal, but 7 hand-overs in 15 s. Both were safe, and had a typical p99 of about 250 ms. The simulated runs above were made before that rule.
 
 ## What it teaches
 - **In the model, leading is a quarter of a loop's work.** Our first guess was 0.4. A machine with 60% stolen and no log was still 80% full, from relaying and following.
@@ -51,4 +65,6 @@ With `LoadShedder` and the hand-over of a slow machine both off, these runs were
 ## What is left
 - The price and the thresholds come from the model. A real loop does more in each turn as it fills, so it may read high on a node that has room.
 - Only a node's main loop is measured, and not the threads that work its sockets.
+- Hand-overs still follow noise on a starved host. They could ask for a gain in the longer average too.
+- A lost node's relaying is not added to the survivors' estimates, so they seem to have room for a second.
 - A new controller forgets which nodes have given work away.

@@ -52,6 +52,9 @@ final class Dealer {
   /** A node lends lanes once it has been full for this long, and more as long after. */
   private static final long LENDING_NANOS = Clock.SECOND;
 
+  /** On a starved host any node is the fullest for a second, and a seal is not soon undone. */
+  private static final int LASTING_GAP_PERCENT = 30;
+
   private record Loan(NodeRoom from, NodeRoom to, double percent, long at) {}
 
   private record HandOver(LogWork log, NodeRoom to, double takersPercent) {}
@@ -197,9 +200,14 @@ final class Dealer {
   private void lendLanes(List<LogWork> led, List<LogWork> takers) {
     LogWork giver = led.stream().max(Comparator.comparingDouble(this::costOf)).orElseThrow();
     takers.stream()
+        .filter(it -> usualPercentOf(giver) - usualPercentOf(it) >= LASTING_GAP_PERCENT)
         .filter(it -> it.delayMillis <= Math.max(LogDelay.BEHIND_MILLIS, giver.delayMillis))
         .min(Comparator.comparingDouble(it -> leaderOf(it).with(0, now)))
         .ifPresent(taker -> lend(giver, taker));
+  }
+
+  private int usualPercentOf(LogWork log) {
+    return leaderOf(log).loop.usually().fullPercent();
   }
 
   private void lend(LogWork giver, LogWork taker) {

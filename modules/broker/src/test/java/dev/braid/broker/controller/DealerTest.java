@@ -109,6 +109,17 @@ class DealerTest {
   }
 
   @Test
+  void lanesAreLentOnlyForADifferenceThatHasLasted() {
+    Arrays.fill(lately, 1, 4, 95);
+    beat(12);
+    assertThat(loans).isEmpty();
+
+    Arrays.fill(usually, 1, 4, 90);
+    beat(1);
+    assertThat(loans).isNotEmpty().allMatch(it -> it.log() <= 3 && it.toLog() > 3);
+  }
+
+  @Test
   void noLeadGoesHomeWhileTheClusterIsShortOfRoom() {
     elect(1, 2);
     beat(1);

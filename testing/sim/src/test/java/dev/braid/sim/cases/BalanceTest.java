@@ -62,7 +62,7 @@ class BalanceTest {
     start(World.scripted(), Format.CURRENT);
     List<Integer> slow = votersOf(LOG);
     slow.forEach(node -> stolen[node] = SLOW);
-    shop.run(8);
+    shop.run(14);
     int seals = shop.seals().size();
     shop.run(12);
 
