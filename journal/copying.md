@@ -43,9 +43,22 @@ Single runs, under the first rule for the window (see the wrong guesses), with 3
 The window is the gain. The second peer adds nothing measurable here, where all nodes share one disk and no wire. It is for machines whose source is the limit, which was not measured.
 Nor do these runs show that shrinking protects commits, since this disk is seldom the limit. `CopyTest` shows that in simulated time.
 
+## Beside the release
+
+`testing/repro/stress/copy_speed.py CHECKOUT`, with 3 GB on each node, on eight cores of the same shared machine. The runs are in order, and the rates include each copy's start and end.
+
+| | roofline, MB/s | refill | other keys' worst second, ms | drain | worst second |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| allowing for the quickest sync | 487 | 304 | 40 | 196 | 29 |
+| fb4bf858 | 580 | 176 | 59 | 44 | 231 |
+| fb4bf858 | 505 | 148 | 52 | 65 | 27 |
+| **as it is** | 525 | 408 | 40 | 201 | 32 |
+
+The roofline is the same files through two sockets, with one sync each. It was 1,662 MB/s in an earlier minute, so the machine's other work set it here.
+
 ## What is left
 
-A copy is well short of the roofline. Each byte passes through the heap and the loop at both ends, and the receiver has just started, so its code is cold. On three cores in all, the copy was bound by CPU: 286 MB/s beside 178, with other keys' worst second at 77 ms beside 31.
+A drain is well short of the roofline, and on a quiet disk a refill would be too. Each byte passes through the heap and the loop at both ends, and the receiver has just started, so its code is cold. On three cores in all, the copy was bound by CPU: 286 MB/s beside 178, with other keys' worst second at 77 ms beside 31.
 A drain also pauses about 2 s for each log, while the new replica takes its open segment as entries, and is promoted. That does not grow with the data.
 
 ## Wrong guesses
