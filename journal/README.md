@@ -59,6 +59,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Proving duplicates](proving-duplicates.md): the leader reads the record back
 - [Clients go around a node that they cannot use](unusable-nodes.md)
 - [Cloned producers](cloned-producers.md): an acknowledgement names the records that it is for
+- [Confirmed rows](confirmed-rows.md): a producer confirms its answers, and one floor stands for its rows
 - [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage
 - [Handlers](handlers.md): one scheduler for batches and concurrent calls, and a slice that stays while its calls run
 - [Poison messages](poison.md): bad message, bad worker or outage; and why brokers write the dead letters

@@ -7,13 +7,19 @@
  *
  * Always:     a message is stored at most once, in its position's send order, after no gap that the
  *             application had not been told of. "Saved" and "not written" are true.
+ *             The producer stops only if it has a clone.
  * In the end: every message has its answer.
  *
- * Left out: the expiry of producer state, and the counting of refused attempts.
+ * A producer may confirm the numbers that it no longer waits for. A log may learn of that at any
+ * later time, and then drops the rows below it. A clone may confirm numbers that are still awaited.
+ *
+ * Left out: the clone's own messages, the expiry of producer state, and the counting of refused
+ * attempts.
  */
 #define MESSAGES  3
 #define DEADLINES 1
 #define LANES     5
+#define CONFIRMED_MESSAGES 2 /* The most that are sent where logs drop rows. */
 
 #define only(n) (1 << (n))
 #define higher(a, b) (a > b -> a : b)
@@ -43,7 +49,20 @@ byte nextSequence[LANES];
 /* The lanes. */
 byte seals;
 byte epoch[LANES] = { 0, 1, 1, 2, 3 };
-byte next[LANES];
+byte row[LANES]; /* The next number; 0 if there is no row. */
+byte confirmed[2];
+bit confirms, cloned, stopped;
+#define logOf(l) (l == 2 || l == 4)
+#ifdef BROKEN_ROW_GOES_WITHOUT_A_FLOOR
+#define next(l) row[l]
+#else
+#define next(l) (row[l] -> row[l] : confirmed[logOf(l)])
+#endif
+#ifdef BROKEN_SEAL_IGNORES_THE_FLOOR
+#define nextAtSeal(l) row[l]
+#else
+#define nextAtSeal(l) next(l)
+#endif
 #define isOpen(l)   (epoch[l] == seals)
 #define owner(p, e) (e == 1 -> 1 + p : e + 1)
 
@@ -71,7 +90,7 @@ inline enqueue(m) {
 }
 
 inline send(p) {
-  d_step { sent < MESSAGES ->
+  d_step { sent < (confirms -> CONFIRMED_MESSAGES : MESSAGES) && !stopped ->
     message[sent].position = p; message[sent].excused = failed; enqueue(sent); sent++ }
 }
 
@@ -85,6 +104,47 @@ inline saveBelow(inLane, limit) {
     :: else
     fi
   }
+}
+
+/* Every copy that leaves from now on is of a message in an outbox, or has a higher number. */
+#ifdef BROKEN_CONFIRMS_WHAT_IS_KEPT
+#define awaits(m, n) (message[m].state == QUEUED && !message[m].kept && message[m].sequence <= n)
+#else
+#define awaits(m, n) (message[m].state == QUEUED && message[m].sequence <= n)
+#endif
+#define mayConfirm(n) (n < sequences && !awaits(0, n) && !awaits(1, n) && !awaits(2, n))
+
+inline confirm(log) {
+  d_step { confirms && !stopped && (cloned && confirmed[log] < sequences || mayConfirm(confirmed[log])) ->
+    confirmed[log]++;
+    printf("log %d drops the rows up to %d\n", log, confirmed[log]);
+    for (i : 0 .. LANES - 1) {
+      if
+      :: logOf(i) == log && row[i] <= confirmed[log] -> row[i] = 0
+      :: else
+      fi
+    }
+    skip }
+}
+
+/* An answer that comes from no row has no digest of the producer's. */
+#ifdef BROKEN_FLOOR_PASSES_FOR_A_ROW
+#define isForeign(l, limit) false
+#else
+#define isForeign(l, limit) (!row[l] && limit > me.sequence)
+#endif
+
+inline stop() {
+  printf("the producer stops\n");
+  assert(cloned);
+  stopped = 1;
+  for (i : 0 .. MESSAGES - 1) {
+    if
+    :: message[i].state == QUEUED -> message[i].state = UNKNOWN; message[i].kept = 0
+    :: else
+    fi
+  }
+  skip
 }
 
 /* The refusal may skip generations, as far as its sender knows them, for each position apart. */
@@ -103,11 +163,13 @@ inline redirect(p, e) {
 #define follows(e) (e > epoch[me.lane] && e <= seals)
 
 inline onSealed(epoch0, epoch1) {
-  d_step { isFirst(_pid) && me.to[me.lane].floors && follows(epoch0) && follows(epoch1) ->
+  d_step { isFirst(_pid) && me.to[me.lane].floors && follows(epoch0) && follows(epoch1) &&
+           !isForeign(me.lane, nextAtSeal(me.lane)) ->
     from = me.lane;
-    printf("lane %d says: sealed, next %d\n", from, next[from]);
+    printf("lane %d says: sealed, next %d\n", from, nextAtSeal(from));
 #ifndef BROKEN_RESENDS_WITHOUT_SETTLING
-    saveBelow(from, next[from]);
+    j = nextAtSeal(from);
+    saveBelow(from, j);
 #endif
     redirect(0, epoch0); redirect(1, epoch1);
     for (lowest : 0 .. MESSAGES * LANES) {
@@ -136,14 +198,18 @@ inline transmit(m) {
     message[m].to[me.lane].floors = message[m].to[me.lane].floors | only(me.sequence) }
 }
 
-/* Accepted if its sequence is max(next, floor), for the floor of any copy that was sent. */
+/* Accepted if its sequence is max(next, floor), for the floor of any copy that was sent.
+ * One that is above its floor must also extend the digest of a row. */
 #if defined(BROKEN_ACCEPTS_ANY_HIGHER_SEQUENCE)
-#define fits(a, l) (a.floors && a.sequence >= next[l])
+#define fits(a, l) (a.floors && a.sequence >= next(l))
 #elif defined(BROKEN_FLOOR_IGNORED)
-#define fits(a, l) (a.floors && a.sequence == next[l])
+#define fits(a, l) (a.floors && a.sequence == next(l))
+#elif defined(BROKEN_CONTINUES_FROM_NO_ROW)
+#define fits(a, l) (a.floors && (a.sequence == next(l) || \
+                                 a.sequence > next(l) && a.floors & only(a.sequence)))
 #else
-#define fits(a, l) (a.floors && (a.sequence == next[l] || \
-                                 a.sequence > next[l] && a.floors & only(a.sequence)))
+#define fits(a, l) (a.floors && (a.sequence == next(l) && row[l] || \
+                                 a.sequence >= next(l) && a.floors & only(a.sequence)))
 #endif
 
 inline store(l) {
@@ -158,7 +224,7 @@ inline store(l) {
       :: else
       fi
     }
-    me.stored = 1; next[l] = me.to[l].sequence + 1 }
+    me.stored = 1; row[l] = me.to[l].sequence + 1 }
 }
 
 #ifdef BROKEN_DEADLINE_FAILS_ONLY_ONE
@@ -201,7 +267,7 @@ inline expire(keeps) {
 #endif
 
 inline resend() {
-  d_step { isNext && isRetriable ->
+  d_step { isNext && isRetriable && !stopped ->
     printf("message %d is resent\n", _pid);
     failed = failed & ~only(_pid); me.kept = 0;
     if
@@ -215,7 +281,9 @@ end:
   do
   :: transmit(0) :: transmit(1) :: transmit(2)
   :: store(0) :: store(1) :: store(2) :: store(3) :: store(4)
-  :: d_step { isFirst(_pid) && me.sequence < next[me.lane] -> saveBelow(me.lane, me.sequence + 1); skip }
+  :: d_step { isFirst(_pid) && me.sequence < next(me.lane) && !isForeign(me.lane, next(me.lane)) ->
+       saveBelow(me.lane, me.sequence + 1); skip }
+  :: d_step { isFirst(_pid) && isForeign(me.lane, next(me.lane)) -> stop() }
   :: onSealed(1, 1) :: onSealed(1, 2) :: onSealed(1, 3)
   :: onSealed(2, 1) :: onSealed(2, 2) :: onSealed(2, 3)
   :: onSealed(3, 1) :: onSealed(3, 2) :: onSealed(3, 3)
@@ -226,8 +294,12 @@ end:
 
 active proctype World() {
   do
+  :: d_step { sent == 0 && seals == 0 && !confirms -> confirms = 1 }
   :: send(0)
   :: send(1)
+  :: confirm(0)
+  :: confirm(1)
+  :: d_step { confirms && !cloned -> cloned = 1 }
   :: d_step { seals < 3 -> seals++; printf("the lanes of epoch %d open\n", seals) }
   :: timeout -> break
   od;

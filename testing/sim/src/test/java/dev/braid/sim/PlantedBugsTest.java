@@ -96,6 +96,11 @@ class PlantedBugsTest {
   }
 
   @Test
+  void rowsThatGoWithoutAFloor() throws ReflectiveOperationException {
+    assertCaught(Floors.ignored(), "ONCE");
+  }
+
+  @Test
   void aSealedLaneThatDeniesHavingForgotten() throws ReflectiveOperationException {
     Consumer<CodeBuilder> never = code -> code.lconst_0().lreturn();
     assertCaught(new Mutant().replace("broker.lane.Lanes", "forgottenBeforeMillis", never), "ONCE");

@@ -118,7 +118,7 @@ public final class Imports {
         return invalid("a message does not belong in lane " + lane.id());
       }
     }
-    String overQuota = quotas.objection(lane, 0, true);
+    String overQuota = quotas.objection(lane);
     long queued = context.proposals().queuedBytes();
     if (lane.isTopicClosing()) {
       return unavailable(Intake.CLOSING);

@@ -220,7 +220,7 @@ public final class StandbyIntake {
         } else if (lane.isTopicClosing()) {
           yield Imports.unavailable(Intake.CLOSING);
         }
-        String overQuota = quotas.objection(lane, 0, true);
+        String overQuota = quotas.objection(lane);
         yield overQuota == null ? null : Imports.unavailable(overQuota);
       }
       case StandbyWrite.Handled handled -> {

@@ -4,6 +4,7 @@ import dev.braid.broker.HeapBudget;
 import dev.braid.broker.access.WriteQuotas;
 import dev.braid.broker.cluster.LaneCount;
 import dev.braid.broker.cluster.TopicSizes;
+import dev.braid.broker.lane.Append;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lead.LeaderContext;
@@ -101,17 +102,25 @@ final class TopicQuotas {
   }
 
   /** Why an append to this lane must wait; or null if it need not. */
-  String objection(Lane lane, long producer, boolean isNamed) {
+  String objection(Lane lane) {
     Usage usage = byTopic.get(lane.info().topic());
     if (usage != null && usage.storedBytes >= quotaNow(usage)) {
       context.mark("intake.over_quota");
       return "topic " + usage.topic.name() + " is at its quota of bytes in log " + context.log();
-    } else if (!isNamed && !mayRemember(lane, producer, usage)) {
+    }
+    return null;
+  }
+
+  /** The same for a producer's append, which may need a row. */
+  String objection(Lane lane, Append append) {
+    String overQuota = objection(lane);
+    Usage usage = byTopic.get(lane.info().topic());
+    if (overQuota == null && !append.isNumbered() && !mayRemember(lane, append, usage)) {
       context.mark("intake.too_many_producers");
       String name = usage == null ? "#" + lane.info().topic() : usage.topic.name();
       return "topic " + name + " has too many producers in log " + context.log();
     }
-    return null;
+    return overQuota;
   }
 
   /** Whether an append may be taken though the disks are full. */
@@ -180,14 +189,14 @@ final class TopicQuotas {
     return shares.capOf(usage == null ? oldestFirst.size() : usage.rank);
   }
 
-  private boolean mayRemember(Lane lane, long producer, Usage usage) {
+  private boolean mayRemember(Lane lane, Append append, Usage usage) {
     long bytes = lane.sequences().bytes();
     long limitBytes = deduplicationLimitOf(usage);
     long capBytes = deduplicationCapOf(usage);
     return bytes < Math.min(limitBytes, capBytes)
-        || lane.nextSequence(producer) != 0
+        || lane.sequences().hasRoomFor(lane.rowOf(append), lane.id(), append.confirmed)
         || (bytes < Math.min(DEDUPLICATION_CEILING * limitBytes, capBytes)
-            && (lane.sequences().knows(producer) || isRecentChild(lane)));
+            && (lane.sequences().knows(lane.rowOf(append)) || isRecentChild(lane)));
   }
 
   /** Its producers may be known only to its parent's log. */

@@ -24,6 +24,7 @@ public class Append {
   public final long lane;
   public final long sequence;
   public final long floor;
+  public final long confirmed;
   public final int digest;
   public final long stampMillis;
   public final int round;
@@ -53,6 +54,7 @@ public class Append {
     lane = in.lane();
     sequence = in.sequence();
     floor = in.floor();
+    confirmed = in.confirmed();
     digest = in.digest();
     stampMillis = in.stampMillis();
     round = in.round();
@@ -74,6 +76,7 @@ public class Append {
     lane = before.lane;
     sequence = before.sequence + 1;
     floor = before.floor;
+    confirmed = before.confirmed;
     stampMillis = before.stampMillis;
     round = before.round;
     resent = before.resent;
@@ -96,6 +99,7 @@ public class Append {
     lane = other.lane;
     sequence = other.sequence;
     floor = other.floor;
+    confirmed = other.confirmed;
     digest = other.digest;
     stampMillis = other.stampMillis;
     round = other.round;

@@ -14,12 +14,17 @@ import java.util.Arrays;
  *
  * <p>A row's time is taken to be the latest that has those low bits and is not after the producer's
  * last. That is exact within 4 hours, and is never too early.
+ *
+ * <p>Every row's next number is above the producer's floor.
  */
 final class ProducerRows {
   static final int ROW_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   private static final int TIME_BITS = 24;
   private static final long TIME_MASK = (1L << TIME_BITS) - 1;
+
+  /** A producer with a floor keeps room for this many, since its rows come and go. */
+  private static final int SPARE_ROWS = 4;
 
   /** That of its {@link Sequences} when it was made. */
   final int generation;
@@ -28,6 +33,7 @@ final class ProducerRows {
   private int[] digests = new int[1];
   private int size;
   private long lastMillis;
+  private long floor;
 
   ProducerRows(int generation) {
     this.generation = generation;
@@ -38,12 +44,51 @@ final class ProducerRows {
     copy.words = words.clone();
     copy.digests = digests.clone();
     copy.size = size;
+    copy.floor = floor;
     copy.lastMillis = lastMillis;
     return copy;
   }
 
   int size() {
     return size;
+  }
+
+  /** How many rows it is charged for. */
+  int room() {
+    return floor == 0 ? size : digests.length;
+  }
+
+  /** The highest number that it has confirmed; or 0. */
+  long floor() {
+    return floor;
+  }
+
+  /** Whether a new row would take no more room, once that number is confirmed. */
+  boolean hasRoomAfter(long confirmed) {
+    for (int row = 0; row < size; row++) {
+      if (next(row) <= confirmed) {
+        return true;
+      }
+    }
+    return size < room();
+  }
+
+  /** Raises the floor, and drops the rows that it now stands for. */
+  void confirm(long confirmed) {
+    floor = confirmed;
+    int kept = 0;
+    for (int row = 0; row < size; row++) {
+      if (next(row) > confirmed) {
+        move(row, kept++);
+      }
+    }
+    size = kept;
+  }
+
+  private void move(int from, int to) {
+    words[2 * to] = words[2 * from];
+    words[2 * to + 1] = words[2 * from + 1];
+    digests[to] = digests[from];
   }
 
   /** The lane's row; or, as in {@link Arrays#binarySearch}, {@code -1 - where} it would go. */
@@ -69,9 +114,9 @@ final class ProducerRows {
     return sum + digests[digests.length - 1];
   }
 
-  /** Of a row as {@link #find} gave it; 0 if there is none. */
+  /** Of a row as {@link #find} gave it; the floor if there is none. */
   long next(int found) {
-    return found < 0 ? 0 : words[2 * found + 1];
+    return found < 0 ? floor : words[2 * found + 1];
   }
 
   int digest(int found) {
@@ -104,20 +149,20 @@ final class ProducerRows {
     digests = Arrays.copyOf(digests, rows);
   }
 
-  void forgetBefore(long millis) {
+  /** Returns whether anything is left. The floor stays for as long as any dropped row would. */
+  boolean forgetBefore(long millis) {
     int kept = 0;
     for (int row = 0; row < size; row++) {
       if (millis(row) >= millis) {
-        words[2 * kept] = words[2 * row];
-        words[2 * kept + 1] = words[2 * row + 1];
-        digests[kept] = digests[row];
-        kept++;
+        move(row, kept++);
       }
     }
     size = kept;
-    if (size + size / 2 < digests.length) {
-      resize(size);
+    int needed = floor == 0 ? size : Math.max(size, SPARE_ROWS);
+    if (needed + needed / 2 < digests.length) {
+      resize(needed);
     }
+    return size > 0 || (floor > 0 && lastMillis >= millis);
   }
 
   void write(ByteWriter out) {
@@ -130,8 +175,9 @@ final class ProducerRows {
     }
   }
 
-  static ProducerRows read(ByteReader in, int generation) {
+  static ProducerRows read(ByteReader in, int generation, long floor) {
     ProducerRows rows = new ProducerRows(generation);
+    rows.floor = floor;
     rows.lastMillis = in.varint();
     long laneNumber = 0;
     for (long left = in.varint(); left > 0; left--) {

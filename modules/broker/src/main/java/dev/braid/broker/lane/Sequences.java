@@ -13,6 +13,11 @@ import org.agrona.collections.Long2ObjectHashMap;
  * <p>A row is forgotten only once all the stamps it saw are below {@code forgottenBefore}, and no
  * append with such a stamp is saved. So forgetting never lets in a second copy, whatever the clocks
  * say.
+ *
+ * <p>A producer may also confirm that it awaits no number below some other. That becomes its floor
+ * in this log, which stands for its row in every lane that has none, so the rows that are no higher
+ * go at once. A floor has no digest: a clone that still awaits such a number finds that it is not
+ * its own. See journal/confirmed-rows.md.
  */
 public final class Sequences {
   /** A producer's place in the map, and the header of its rows. */
@@ -21,7 +26,12 @@ public final class Sequences {
   private static final long NO_LANE = 0;
 
   private final Long2ObjectHashMap<ProducerRows> producers = new Long2ObjectHashMap<>();
+
+  /** The rows that its producers are charged for. */
   private long rowCount;
+
+  /** Whether any rows are under an ID, and not a {@linkplain RowKeys key}. */
+  private boolean hasIds;
 
   /** How often it has been frozen. Rows of an earlier generation are in the last frozen copy. */
   private int generation;
@@ -47,7 +57,7 @@ public final class Sequences {
     row = rows == null ? -1 : rows.find(Ids.numberOf(lane));
   }
 
-  /** 0 if the lane does not remember the producer. */
+  /** The producer's floor if it has no row in the lane; 0 if the log does not remember it. */
   long next(long producer, long lane) {
     find(producer, lane);
     return rows == null ? 0 : rows.next(row);
@@ -56,6 +66,21 @@ public final class Sequences {
   int digest(long producer, long lane) {
     find(producer, lane);
     return rows == null ? 0 : rows.digest(row);
+  }
+
+  private boolean hasRow(long producer, long lane) {
+    find(producer, lane);
+    return row >= 0;
+  }
+
+  /** Whether what the lane knows of a producer is under its ID, though it now has a key. */
+  boolean isUnderId(long producer, long rowKey, long lane) {
+    return hasIds && !hasRow(rowKey, lane) && next(rowKey, lane) < next(producer, lane);
+  }
+
+  /** Whether the producer's append to that lane, with its confirmation, needs no more room. */
+  public boolean hasRoomFor(long producer, long lane, long confirmed) {
+    return hasRow(producer, lane) || (rows != null && rows.hasRoomAfter(confirmed));
   }
 
   /** Null if it has none. */
@@ -77,6 +102,7 @@ public final class Sequences {
       long lane,
       long sequence,
       long floor,
+      long confirmed,
       int digest,
       long stampMillis,
       long nowMillis,
@@ -89,23 +115,30 @@ public final class Sequences {
     } else if (sequence != Math.max(expected, floor)) {
       return Verdict.OUT_OF_ORDER;
     }
-    save(producer, lane, sequence, digest, Math.max(stampMillis, nowMillis));
+    save(producer, lane, sequence, confirmed, digest, Math.max(stampMillis, nowMillis));
     return Verdict.SAVED;
   }
 
   /** The last of the appends that have followed an admitted one in sequence. */
   void onSaved(long producer, Batch.Sequenced last, long nowMillis) {
-    save(producer, last.lane, last.sequence, last.digest, Math.max(last.stampMillis, nowMillis));
+    save(producer, last.lane, last.sequence, 0, last.digest, Math.max(last.stampMillis, nowMillis));
   }
 
-  private void save(long producer, long lane, long sequence, int digest, long millis) {
+  private void save(
+      long producer, long lane, long sequence, long confirmed, int digest, long millis) {
     find(producer, lane);
     if (rows == null || isShared(rows)) {
       rows = rows == null ? new ProducerRows(generation) : rows.copy(generation);
       producers.put(producer, rows);
+      hasIds |= producer >= 0;
     }
-    rowCount += row < 0 ? 1 : 0;
+    rowCount -= rows.room();
+    if (confirmed > rows.floor()) {
+      rows.confirm(confirmed);
+      row = rows.find(Ids.numberOf(lane));
+    }
     row = rows.put(row, Ids.numberOf(lane), sequence + 1, digest, millis);
+    rowCount += rows.room();
   }
 
   private boolean isShared(ProducerRows its) {
@@ -115,15 +148,17 @@ public final class Sequences {
   void forgetBefore(long millis) {
     foundLane = NO_LANE;
     rowCount = 0;
+    hasIds = false;
     for (var each = producers.entrySet().iterator(); each.hasNext(); ) {
       ProducerRows kept = each.next().getValue();
       if (isShared(kept)) {
         kept = kept.copy(generation);
         each.setValue(kept);
       }
-      kept.forgetBefore(millis);
-      rowCount += kept.size();
-      if (kept.size() == 0) {
+      if (kept.forgetBefore(millis)) {
+        rowCount += kept.room();
+        hasIds |= each.getLongKey() >= 0;
+      } else {
         each.remove();
       }
     }
@@ -140,6 +175,9 @@ public final class Sequences {
     unencoded.incrementAndGet();
     return new Frozen(this);
   }
+
+  /** The floors are in the order of the rows' producers, or empty if none has one. */
+  record Encoded(byte[] rows, byte[] floors) {}
 
   /** The rows as they were at a checkpoint. */
   static final class Frozen {
@@ -162,23 +200,30 @@ public final class Sequences {
     }
 
     /** Once, on any thread. */
-    byte[] encode() {
+    Encoded encode() {
       ByteWriter out = new ByteWriter(likelyBytes);
+      ByteWriter floors = new ByteWriter();
+      boolean hasFloors = false;
       for (int i = 0; i < rows.length; i++) {
         rows[i].write(out.int64(producers[i]));
+        floors.varint(rows[i].floor());
+        hasFloors |= rows[i].floor() > 0;
       }
       unencoded.decrementAndGet();
-      return out.finish();
+      return new Encoded(out.finish(), hasFloors ? floors.finish() : new byte[0]);
     }
   }
 
-  void restore(byte[] bytes) {
+  void restore(byte[] bytes, byte[] floorBytes) {
+    ByteReader floors = new ByteReader(floorBytes);
     for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
       long producer = in.int64();
-      ProducerRows read = ProducerRows.read(in, generation);
+      ProducerRows read = ProducerRows.read(in, generation, floorBytes.length == 0 ? 0 : floors.varint());
       producers.put(producer, read);
-      rowCount += read.size();
+      rowCount += read.room();
+      hasIds |= producer >= 0;
     }
+    floors.expectEnd();
     foundLane = NO_LANE;
   }
 }

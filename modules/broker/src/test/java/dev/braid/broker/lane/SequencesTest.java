@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class SequencesTest {
   private static final long PRODUCER = 7;
   private static final long LANE = Ids.of(1, 1);
+  private static final int DIGEST = 99;
 
   private record Append(long producer, long sequence, long floor, long stampMillis) {}
 
@@ -49,30 +50,30 @@ class SequencesTest {
   @Test
   void aForgottenProducerIsRefusedOldStampsButMayStartAfresh() {
     Sequences sequences = new Sequences();
-    sequences.admit(PRODUCER, LANE, 0, 0, 0, 100, 100, 0);
+    sequences.admit(PRODUCER, LANE, 0, 0, 0, 0, 100, 100, 0);
     sequences.forgetBefore(101);
 
-    assertThat(sequences.admit(PRODUCER, LANE, 0, 0, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
-    assertThat(sequences.admit(PRODUCER, LANE, 9, 9, 0, 101, 200, 101)).isEqualTo(SAVED);
+    assertThat(sequences.admit(PRODUCER, LANE, 0, 0, 0, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
+    assertThat(sequences.admit(PRODUCER, LANE, 9, 9, 0, 0, 101, 200, 101)).isEqualTo(SAVED);
   }
 
   @Test
   void aStragglerWithALaterStampDoesNotOpenTheWayForASecondCopy() {
     Sequences sequences = new Sequences();
-    sequences.admit(PRODUCER, LANE, 1, 1, 0, 100, 100, 0);
+    sequences.admit(PRODUCER, LANE, 1, 1, 0, 0, 100, 100, 0);
     sequences.forgetBefore(101);
-    sequences.admit(PRODUCER, LANE, 0, 0, 0, 150, 200, 101);
+    sequences.admit(PRODUCER, LANE, 0, 0, 0, 0, 150, 200, 101);
 
-    assertThat(sequences.admit(PRODUCER, LANE, 1, 1, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
+    assertThat(sequences.admit(PRODUCER, LANE, 1, 1, 0, 0, 100, 200, 101)).isEqualTo(TOO_OLD);
   }
 
   @Test
   void aProducerWhoseClockIsAheadIsRememberedUntilItsStampHasPassed() {
     Sequences sequences = new Sequences();
-    sequences.admit(PRODUCER, LANE, 0, 0, 0, 5_000, 100, 0);
+    sequences.admit(PRODUCER, LANE, 0, 0, 0, 0, 5_000, 100, 0);
     sequences.forgetBefore(5_000);
 
-    assertThat(sequences.admit(PRODUCER, LANE, 0, 0, 0, 5_000, 6_000, 5_000))
+    assertThat(sequences.admit(PRODUCER, LANE, 0, 0, 0, 0, 5_000, 6_000, 5_000))
         .isEqualTo(ALREADY_SAVED);
   }
 
@@ -97,7 +98,7 @@ class SequencesTest {
         int reach = random.nextInt(4) == 0 ? sent.size() : Math.min(4, sent.size());
         Append it = sent.get(sent.size() - 1 - random.nextInt(reach));
         if (sequences.admit(
-                it.producer, LANE, it.sequence, it.floor, 0, it.stampMillis, now, forgotten)
+                it.producer, LANE, it.sequence, it.floor, 0, 0, it.stampMillis, now, forgotten)
             == SAVED) {
           assertThat(saved.add(List.of(it.producer, it.sequence))).as("the first copy").isTrue();
           assertThat(
@@ -109,9 +110,7 @@ class SequencesTest {
       if (random.nextInt(10) == 0) {
         forgotten = Math.max(forgotten, now - random.nextInt(10));
         sequences.forgetBefore(forgotten);
-        byte[] checkpoint = sequences.freeze().encode();
-        sequences = new Sequences();
-        sequences.restore(checkpoint);
+        sequences = restarted(sequences);
       }
     }
     assertThat(saved).hasSizeGreaterThan(50);
@@ -121,8 +120,8 @@ class SequencesTest {
   void aJumpInTimeForgetsNoRowEarly() {
     for (long jump = (1 << 24) - 2; jump <= (1 << 24) + 2; jump++) {
       Sequences sequences = new Sequences();
-      sequences.admit(PRODUCER, LANE, 0, 0, 0, 100, 100, 0);
-      sequences.admit(PRODUCER, Ids.of(2, 1), 1, 1, 0, 100 + jump, 100 + jump, 0);
+      sequences.admit(PRODUCER, LANE, 0, 0, 0, 0, 100, 100, 0);
+      sequences.admit(PRODUCER, Ids.of(2, 1), 1, 1, 0, 0, 100 + jump, 100 + jump, 0);
       sequences.forgetBefore(100);
       assertThat(sequences.next(PRODUCER, LANE)).isOne();
       sequences.forgetBefore(101 + jump);
@@ -148,13 +147,12 @@ class SequencesTest {
           new Key(producers[random.nextInt(producers.length)], lanes[random.nextInt(lanes.length)]);
       long next = rows.getOrDefault(sender, unknown).next;
       assertThat(
-              sequences.admit(sender.producer, sender.lane, next, 0, (int) next + 1, now, now, 0))
+              sequences.admit(
+                  sender.producer, sender.lane, next, 0, 0, (int) next + 1, now, now, 0))
           .isEqualTo(SAVED);
       rows.put(sender, new Row(next + 1, now));
       if (random.nextInt(100) == 0) {
-        byte[] checkpoint = sequences.freeze().encode();
-        sequences = new Sequences();
-        sequences.restore(checkpoint);
+        sequences = restarted(sequences);
       } else if (random.nextInt(100) == 0) {
         long before = now + 1 - random.nextInt(1 << random.nextInt(10));
         sequences.forgetBefore(before);
@@ -178,22 +176,116 @@ class SequencesTest {
   void aFrozenCopyKeepsItsRowsWhateverFollows() {
     Sequences sequences = new Sequences();
     admit(sequences, 0, 0);
-    sequences.admit(PRODUCER + 1, LANE, 0, 0, 0, 1, 1, 0);
-    byte[] first = sequences.freeze().encode();
+    sequences.admit(PRODUCER + 1, LANE, 0, 0, 0, 0, 1, 1, 0);
+    Sequences.Encoded first = sequences.freeze().encode();
     Sequences.Frozen older = sequences.freeze();
     admit(sequences, 1, 0);
-    byte[] second = sequences.freeze().encode();
+    Sequences.Encoded second = sequences.freeze().encode();
     Sequences.Frozen newer = sequences.freeze();
-    admit(sequences, 2, 0);
+    sequences.admit(PRODUCER, LANE, 2, 2, 2, 0, 1, 1, 0);
     assertThat(sequences.next(PRODUCER, LANE)).isEqualTo(3);
     sequences.forgetBefore(2);
 
     assertThat(sequences.bytes()).isZero();
-    assertThat(older.encode()).isEqualTo(first);
-    assertThat(newer.encode()).isEqualTo(second).isNotEqualTo(first);
+    assertThat(older.encode()).usingRecursiveComparison().isEqualTo(first);
+    assertThat(newer.encode()).usingRecursiveComparison().isEqualTo(second).isNotEqualTo(first);
+  }
+
+  @Test
+  void aConfirmationDropsTheRowsBelowItAndRefusesTheirCopies() {
+    Sequences sequences = new Sequences();
+    for (int i = 0; i < 100; i++) {
+      assertThat(admitConfirming(sequences, i, i, 1)).isEqualTo(SAVED);
+    }
+
+    for (Sequences it : List.of(sequences, restarted(sequences))) {
+      assertThat(it.bytes()).isEqualTo(64 + ProducerRows.ROW_BYTES);
+      for (int i = 0; i < 100; i++) {
+        assertThat(admitConfirming(it, i, i, 1)).isEqualTo(ALREADY_SAVED);
+        assertThat(it.digest(PRODUCER, laneOf(i))).isEqualTo(i == 99 ? DIGEST : 0);
+      }
+    }
+  }
+
+  @Test
+  void aFloorOutlivesTheCopyingOfItsRows() {
+    Sequences sequences = new Sequences();
+    admitConfirming(sequences, 0, 0, 1);
+    admitConfirming(sequences, 1, 1, 1);
+    var _ = sequences.freeze();
+    admitConfirming(sequences, 2, 0, 1);
+
+    assertThat(admitConfirming(sequences, 0, 0, 1)).isEqualTo(ALREADY_SAVED);
+  }
+
+  @Test
+  void aRowThatIsStillAwaitedStays() {
+    Sequences sequences = new Sequences();
+    admitConfirming(sequences, 0, 0, 1);
+    admitConfirming(sequences, 1, 1, 1);
+    admitConfirming(sequences, 2, 1, 1);
+
+    assertThat(sequences.digest(PRODUCER, laneOf(0))).isZero();
+    assertThat(sequences.digest(PRODUCER, laneOf(1))).isEqualTo(DIGEST);
+  }
+
+  @Test
+  void aFloorLastsAsLongAsTheLatestRowThatItDropped() {
+    Sequences sequences = new Sequences();
+    admitConfirming(sequences, 0, 0, 5_000);
+    admitConfirming(sequences, 1, 1, 100);
+    sequences.forgetBefore(5_000);
+    sequences = restarted(sequences);
+
+    assertThat(admitConfirming(sequences, 0, 0, 5_000)).isEqualTo(ALREADY_SAVED);
+    sequences.forgetBefore(5_001);
+    assertThat(sequences.bytes()).isZero();
+  }
+
+  @Test
+  void aRowUnderAnIdCountsUntilTheFloorOfItsKeyPassesIt() {
+    long key = RowKeys.of("secret");
+    Sequences sequences = new Sequences();
+    sequences.admit(PRODUCER, LANE, 4, 4, 0, DIGEST, 1, 1, 0);
+    sequences.admit(key, laneOf(7), 7, 7, 4, DIGEST, 1, 1, 0);
+    assertThat(restarted(sequences).isUnderId(PRODUCER, key, LANE)).isTrue();
+
+    sequences.admit(key, laneOf(8), 8, 8, 5, DIGEST, 1, 1, 0);
+    assertThat(sequences.isUnderId(PRODUCER, key, LANE)).isFalse();
+    assertThat(sequences.next(key, LANE)).isEqualTo(5);
+  }
+
+  @Test
+  void aFloorAloneMakesNoRoomForARow() {
+    Sequences sequences = new Sequences();
+    admitConfirming(sequences, 1, 1, 1);
+    long bytes = sequences.bytes();
+
+    assertThat(sequences.hasRoomFor(PRODUCER, laneOf(2), 1)).isFalse();
+    assertThat(sequences.hasRoomFor(PRODUCER, laneOf(2), 2)).isTrue();
+    admitConfirming(sequences, 2, 2, 1);
+    assertThat(sequences.bytes()).isEqualTo(bytes);
+  }
+
+  /** Each number has a lane of its own. */
+  private static Verdict admitConfirming(
+      Sequences sequences, long sequence, long confirmed, long stampMillis) {
+    return sequences.admit(
+        PRODUCER, laneOf(sequence), sequence, sequence, confirmed, DIGEST, stampMillis, 1, 0);
+  }
+
+  private static long laneOf(long sequence) {
+    return Ids.of(sequence + 1, 1);
+  }
+
+  private static Sequences restarted(Sequences sequences) {
+    Sequences restored = new Sequences();
+    Sequences.Encoded checkpoint = sequences.freeze().encode();
+    restored.restore(checkpoint.rows(), checkpoint.floors());
+    return restored;
   }
 
   private static Verdict admit(Sequences sequences, long sequence, long floor) {
-    return sequences.admit(PRODUCER, LANE, sequence, floor, 0, 1, 1, 0);
+    return sequences.admit(PRODUCER, LANE, sequence, floor, 0, 0, 1, 1, 0);
   }
 }

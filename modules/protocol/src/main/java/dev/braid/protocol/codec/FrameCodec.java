@@ -57,12 +57,14 @@ public final class FrameCodec<T> extends Codec<T> {
 
   /** As {@link #encode}, with its large arrays yet to be copied. */
   public ByteWriter written(T value, int format) {
-    ByteWriter out = new ByteWriter();
-    if (format != Format.FIRST_ROLLING) {
-      out.int8(MARK).int8(format);
-    }
+    ByteWriter out = begin(new ByteWriter(), format);
     in(format).write(out, value);
     return out;
+  }
+
+  /** Writes what comes before a frame's tag. */
+  public static ByteWriter begin(ByteWriter out, int format) {
+    return format == Format.FIRST_ROLLING ? out : out.int8(MARK).int8(format);
   }
 
   @Override

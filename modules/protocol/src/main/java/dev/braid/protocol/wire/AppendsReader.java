@@ -20,6 +20,7 @@ public final class AppendsReader {
   private final byte[] bytes;
   private final ByteReader in;
   private final int topic;
+  private final long confirmed;
   private int count;
   private int flags;
   private int flagsBefore;
@@ -36,7 +37,8 @@ public final class AppendsReader {
   private int recordAt;
   private int recordLength;
 
-  AppendsReader(ByteSlice body) {
+  AppendsReader(ByteSlice body, long confirmed) {
+    this.confirmed = confirmed;
     this.bytes = body.bytes();
     this.in = body.reader();
     this.topic = in.varint32();
@@ -108,6 +110,8 @@ public final class AppendsReader {
       if (producer <= 0 || floor < 0 || floor > sequence || sequence > MAX_SEQUENCE || lane <= 0) {
         throw new MalformedException(
             "an append's producer, lane, sequence or floor is out of range");
+      } else if (confirmed < 0 || confirmed > (numbering == null ? floor : 0)) {
+        throw new MalformedException("a frame confirms a number that it still awaits");
       } else if (producer() != producer || !hasOwnerOf(first)) {
         throw new MalformedException("a frame has the appends of two producers");
       } else if (numbering != null
@@ -140,7 +144,7 @@ public final class AppendsReader {
             bytes,
             recordAt,
             recordLength)
-        .finishRequest();
+        .finishRequest(confirmed);
   }
 
   public Reply refused(Refusal refusal) {
@@ -168,6 +172,11 @@ public final class AppendsReader {
   /** The lowest sequence number that the producer still waits for. Those below are void. */
   public long floor() {
     return floor;
+  }
+
+  /** As in {@link Request.Appends}. */
+  public long confirmed() {
+    return confirmed;
   }
 
   /** Of this record and those numbered before it: see {@link Records#digest}. */

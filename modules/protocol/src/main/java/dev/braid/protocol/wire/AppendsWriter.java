@@ -1,6 +1,7 @@
 package dev.braid.protocol.wire;
 
 import dev.braid.protocol.codec.ByteWriter;
+import dev.braid.protocol.codec.FrameCodec;
 import dev.braid.protocol.codec.Tag;
 
 /**
@@ -137,9 +138,25 @@ public final class AppendsWriter {
     return body.finishBehind(new ByteWriter(Long.BYTES).int8(TAG).varint(body.size()).finish());
   }
 
+  /** The same, with its confirmation if the format has room for that. */
+  public byte[] finish(long confirmed, int format) {
+    if (confirmed == 0 || format < Request.Appends.CONFIRMING_FORMAT) {
+      return finish();
+    }
+    ByteWriter body = takeBody();
+    ByteWriter head =
+        FrameCodec.begin(new ByteWriter(Long.BYTES), Request.Appends.CONFIRMING_FORMAT);
+    byte[] before = head.int8(TAG).varint(body.size()).finish();
+    return body.varint(confirmed).finishBehind(before);
+  }
+
   /** As {@link #finish}, but not yet encoded. */
   public Request.Appends finishRequest() {
-    return new Request.Appends(takeBody().slice());
+    return finishRequest(0);
+  }
+
+  public Request.Appends finishRequest(long confirmed) {
+    return new Request.Appends(takeBody().slice(), confirmed);
   }
 
   private ByteWriter takeBody() {

@@ -19,6 +19,35 @@ import org.junit.jupiter.api.Test;
 class AppendsTest {
   private static final int TOPIC = 3;
 
+  @Test
+  void aConfirmationIsSentOnlyInAFormatThatHasIt() {
+    Request.Appends whole = withFloor(9, null).finishRequest(7);
+
+    assertThat(withFloor(9, null).finish(7, 6)).isEqualTo(Request.CODEC.encode(whole, 6));
+    assertThat(withFloor(9, null).finish(7, 5)).isEqualTo(withFloor(9, null).finish());
+    assertThat(whole.first().copy().confirmed()).isEqualTo(7);
+  }
+
+  @Test
+  void aFrameCannotConfirmWhatItAwaits() {
+    withFloor(9, null).finishRequest(9).validate();
+
+    Numbering named = new Numbering(1, 0, Numbering.NONE, Range.ALL, 1_000);
+    for (Request.Appends unsound :
+        List.of(
+            withFloor(9, null).finishRequest(10),
+            withFloor(9, null).finishRequest(-1),
+            withFloor(9, named).finishRequest(1))) {
+      assertThatThrownBy(unsound::validate).hasMessageContaining("confirms");
+    }
+  }
+
+  private static AppendsWriter withFloor(long floor, Numbering numbering) {
+    AppendsWriter out = new AppendsWriter(TOPIC);
+    new Fields(1, floor, floor, 0, 0, 0, false, 0, numbering, 5).addTo(out);
+    return out;
+  }
+
   private record Fields(
       long lane,
       long sequence,

@@ -1,5 +1,6 @@
 package dev.braid.sim.cluster;
 
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.wire.AppendsReader;
 import dev.braid.protocol.wire.AppendsWriter;
@@ -75,7 +76,7 @@ public final class Aim {
                   it.bytes(),
                   it.recordAt(),
                   it.recordLength())
-              .finish());
+              .finish(it.confirmed(), Format.CURRENT));
     }
     return frames;
   }

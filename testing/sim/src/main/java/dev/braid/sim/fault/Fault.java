@@ -26,6 +26,8 @@ public enum Fault {
   UNREACHABLE_NODE,
   /** The nodes reach a node, and no client does. */
   CLIENTS_CUT,
+  /** Some of clients' frames stay in their sockets, while copies overtake them by other ways. */
+  LATE_COPIES,
   RESET,
   BLACK_HOLE,
   /** What a node sends is delayed, or now and then lost and sent again. */
@@ -58,7 +60,7 @@ public enum Fault {
   boolean isSingle() {
     return switch (this) {
       case BLACKOUT, OUTAGE, PARTITION, SLOW_NETWORK, UNMOUNT, REUSED_ID, CLIENT -> false;
-      case LATE_REPAIR -> false; // It holds up all that follows an answer on its connection.
+      case LATE_REPAIR, LATE_COPIES -> false; // They hold up all that follows on a connection.
       case CLONED_DISK, READMITTED_DISK -> false;
       default -> true;
     };

@@ -213,6 +213,7 @@ public final class Nemesis {
       case CLOSED_PORT -> links.closePort(node);
       case UNREACHABLE_NODE -> target.addSpareNode().ifPresent(links::closePortForGood);
       case CLIENTS_CUT -> links.cutClients(node);
+      case LATE_COPIES -> links.delayClientsFrames();
       case RESET -> network.reset(node, peer);
       case BLACK_HOLE -> network.blackHole(node, peer);
       case SLOW_NETWORK -> links.slowDown(node);

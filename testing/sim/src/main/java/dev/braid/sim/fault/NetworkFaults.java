@@ -17,6 +17,7 @@ final class NetworkFaults {
   private final Dice dice;
   private final ActiveFaults active;
   private int listDelays;
+  private int clientDelays;
 
   NetworkFaults(SimNetwork network, Target target, Dice dice, ActiveFaults active) {
     this.network = network;
@@ -24,6 +25,7 @@ final class NetworkFaults {
     this.dice = dice;
     this.active = active;
     network.tap(this::delayOf);
+    network.tap(this::delayOfClients);
   }
 
   void isolate(Machine machine) {
@@ -100,6 +102,18 @@ final class NetworkFaults {
             && !target.isClient(frame.to())
             && target.listsSegments(frame.bytes())
         ? dice.between(500 * MILLISECOND, 1_100 * MILLISECOND)
+        : 0;
+  }
+
+  void delayClientsFrames() {
+    clientDelays++;
+    active.healLater(() -> clientDelays--);
+  }
+
+  /** Mostly for longer than a producer waits before it tries another way. */
+  private long delayOfClients(SimNetwork.Frame frame) {
+    return clientDelays > 0 && target.isClient(frame.from()) && dice.chance(0.02)
+        ? dice.between(500 * MILLISECOND, 4 * SECOND)
         : 0;
   }
 

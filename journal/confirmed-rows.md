@@ -1,0 +1,43 @@
+# A producer confirms its answers, and one floor stands for its rows
+
+**Decision.** Each frame of appends carries one more number, `confirmed`: the producer awaits no answer below it, in any lane. A log commits that as the producer's *floor*, and drops the rows that are no higher.
+**A lane with no row reads as if its next number were the floor, with a digest of 0.** No reply, refusal or client rule is new.
+
+## The problem
+
+A log kept a row for every producer and every lane that it had written to in 2.5 minutes. A thin producer writes to all of them, one message at a time, so nearly every row was for a send that had long been answered.
+A prototype of a node with several loops carried 35,000 messages a second with those rows, and 67,000 or more without them. It simply forgot them, which is unsafe: a copy that is still in a relay or a socket is then stored again.
+
+## The rules
+
+1. **What a producer confirms.** Its outboxes take their numbers from one counter, so it gives the first number of its oldest outbox. Kept sends stay in their outbox, and so hold it back. It is 0 for a named producer, and on a connection of format 4 or 5.
+2. **It rides on appends.** There is no frame or timer of its own, so a producer's last rows wait for the window, as before. A frame is malformed if it confirms a number above one of its own floors.
+3. **It takes effect as an entry is applied,** and only with an append that is saved, in an entry of format 6. So every replica has the same floor, and a refused append leaves nothing.
+4. **A floor belongs to one producer, topic and log.** It only rises. Rows whose next number is at most the floor go in the same step.
+5. **No row means (floor, 0),** for every reader: the verdict, the check for a fork, a duplicate's acknowledgement, `Sealed` and `Moved`. A late copy is below the floor, so it passes for a duplicate, and its answer settles nothing that the producer still has.
+6. **Clones.** A process that awaits a number below the floor did not confirm it. It is answered with a digest that is not its own, and stops, as it would have at the row. An append that follows another does not extend a digest of 0 either.
+   Clones now also meet if they write to different lanes of one log. A send that both had buffered may fail as "unknown" in the second, where the row would have confirmed it.
+7. **Seals carry nothing.** A sealed lane stays in its log, under that log's floor. What goes on to a child gets a new number, above anything confirmed.
+8. **A floor is forgotten** only once every stamp that the producer's rows ever had is behind the window. From then on those stamps are refused, as before.
+9. **Checkpoints** hold the floors beside the rows, whose layout is unchanged.
+10. **Keys.** A row from format 4 is under its producer's ID. It counts until the floor under the producer's key has passed it. A producer with a key raises no floor under its ID.
+11. **Limits.** A producer with a floor is charged for the room in its arrays, and keeps room for four rows. At a topic's limit it may add a row that fits there, or that replaces one which it confirms.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Drop confirmed rows, and keep nothing | A late copy is stored again. The model, a script and the seeds each show it |
+| Keep them for a few seconds more | A socket or a paused relay has no such bound |
+| A new refusal for what is below the floor | `Sealed` and `Moved` would each need it too, or they would send a clone's saved message on to a child. Reading the floor as a row covers them all |
+| Confirm each lane's row by name | A list in each frame, and still a floor to refuse the copies |
+| Confirm the lowest number that is awaited | It needs a pass over the outboxes, and drops the row of an outbox that still has sends in flight, whose digests then extend nothing |
+| A floor for each log, in the producer | One log's outage would not hold back the rows in the others. They grow only to what they were before, so it was not worth the state |
+
+## Evidence
+
+[producer.pml](../testing/models/producer.pml) has two logs that learn of a confirmation at any time, and a clone that confirms anything. It rejects five more variants.
+The first form left out the digest in rule 6's last step, and Spin found the gap. The code already had it.
+
+`ConfirmedRowsTest` holds a frame in its socket while the producer saves it by another way and confirms it. `ConfirmingClonesTest` has the clones.
+The seeds have a fault `LATE_COPIES`, and `PlantedBugsTest` finds the missing floor with them.
