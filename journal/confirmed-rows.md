@@ -36,7 +36,8 @@ A prototype of a node with several loops carried 35,000 messages a second with t
 
 ## Evidence
 
-[producer.pml](../testing/models/producer.pml) has two logs that learn of a confirmation at any time, and a clone that confirms anything. It rejects five more variants.
+[producer.pml](../testing/models/producer.pml) has two logs that learn of a confirmation at any time, and a clone that confirms an awaited number. It rejects five more variants.
+It also held with a clone that confirms anything, any number of times (16 million states), which is too large for CI beside the rest.
 The first form left out the digest in rule 6's last step, and Spin found the gap. The code already had it.
 
 `ConfirmedRowsTest` holds a frame in its socket while the producer saves it by another way and confirms it. `ConfirmingClonesTest` has the clones.

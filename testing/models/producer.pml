@@ -114,17 +114,26 @@ inline saveBelow(inLane, limit) {
 #endif
 #define mayConfirm(n) (n < sequences && !awaits(0, n) && !awaits(1, n) && !awaits(2, n))
 
+inline dropRows(log) {
+  printf("log %d drops the rows up to %d\n", log, confirmed[log]);
+  for (i : 0 .. LANES - 1) {
+    if
+    :: logOf(i) == log && row[i] <= confirmed[log] -> row[i] = 0
+    :: else
+    fi
+  }
+  skip
+}
+
 inline confirm(log) {
-  d_step { confirms && !stopped && (cloned && confirmed[log] < sequences || mayConfirm(confirmed[log])) ->
-    confirmed[log]++;
-    printf("log %d drops the rows up to %d\n", log, confirmed[log]);
-    for (i : 0 .. LANES - 1) {
-      if
-      :: logOf(i) == log && row[i] <= confirmed[log] -> row[i] = 0
-      :: else
-      fi
-    }
-    skip }
+  d_step { confirms && !stopped && mayConfirm(confirmed[log]) -> confirmed[log]++; dropRows(log) }
+}
+
+/* A clone has had an answer under this message's number. */
+inline confirmAsClone(m) {
+  d_step { confirms && !cloned && message[m].state == QUEUED ->
+    cloned = 1; j = logOf(message[m].lane);
+    confirmed[j] = message[m].sequence + 1; dropRows(j) }
 }
 
 /* An answer that comes from no row has no digest of the producer's. */
@@ -299,7 +308,8 @@ active proctype World() {
   :: send(1)
   :: confirm(0)
   :: confirm(1)
-  :: d_step { confirms && !cloned -> cloned = 1 }
+  :: confirmAsClone(0)
+  :: confirmAsClone(1)
   :: d_step { seals < 3 -> seals++; printf("the lanes of epoch %d open\n", seals) }
   :: timeout -> break
   od;

@@ -218,7 +218,8 @@ public final class Sequences {
     ByteReader floors = new ByteReader(floorBytes);
     for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
       long producer = in.int64();
-      ProducerRows read = ProducerRows.read(in, generation, floorBytes.length == 0 ? 0 : floors.varint());
+      ProducerRows read =
+          ProducerRows.read(in, generation, floorBytes.length == 0 ? 0 : floors.varint());
       producers.put(producer, read);
       rowCount += read.room();
       hasIds |= producer >= 0;
