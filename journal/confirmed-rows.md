@@ -16,12 +16,13 @@ A prototype of a node with several loops carried 35,000 messages a second with t
 4. **A floor belongs to one producer, topic and log.** It only rises. Rows whose next number is at most the floor go in the same step.
 5. **No row means (floor, 0),** for every reader: the verdict, the check for a fork, a duplicate's acknowledgement, `Sealed` and `Moved`. A late copy is below the floor, so it passes for a duplicate, and its answer settles nothing that the producer still has.
 6. **Clones.** A process that awaits a number below the floor did not confirm it. It is answered with a digest that is not its own, and stops, as it would have at the row. An append that follows another does not extend a digest of 0 either.
-   Clones now also meet if they write to different lanes of one log. A send that both had buffered may fail as "unknown" in the second, where the row would have confirmed it.
+   Clones now also meet if they write to different lanes of one log. A send that both had buffered may fail in the second, where the row would have confirmed it. All that a clone holds as it stops fails as "unknown".
 7. **Seals carry nothing.** A sealed lane stays in its log, under that log's floor. What goes on to a child gets a new number, above anything confirmed.
 8. **A floor is forgotten** only once every stamp that the producer's rows ever had is behind the window. From then on those stamps are refused, as before.
 9. **Checkpoints** hold the floors beside the rows, whose layout is unchanged.
 10. **Keys.** A row from format 4 is under its producer's ID. It counts until the floor under the producer's key has passed it. A producer with a key raises no floor under its ID.
-11. **Limits.** A producer with a floor is charged for the room in its arrays, and keeps room for four rows. At a topic's limit it may add a row that fits there, or that replaces one which it confirms.
+11. **Limits.** A producer with a floor is charged for the room in its arrays, which never shrink below four rows. At a topic's ceiling it may add the rows that fit there, counting those that it confirms and those that its queued appends have claimed (`RowRoom`).
+    Unless the heap's share is full too, it may also grow to 8 rows, or to 64 for its oldest outbox. The last row is kept for that outbox, without which it could confirm nothing more.
 
 ## Options
 
@@ -42,3 +43,26 @@ The first form left out the digest in rule 6's last step, and Spin found the gap
 
 `ConfirmedRowsTest` holds a frame in its socket while the producer saves it by another way and confirms it. `ConfirmingClonesTest` has the clones.
 The seeds have a fault `LATE_COPIES`, and `PlantedBugsTest` finds the missing floor with them.
+
+A model that had not written the code then attacked it, on real processes too, and found three faults. None stored a second copy.
+
+- The first rule for a topic's ceiling looked only at applied state. One spare row then admitted a whole burst, the arrays grew, and that was more room: 100 producers held 69 times their limit. Hence the claims.
+- At the ceiling, a producer stuck in lanes that it had just written to: 6,299 of 15,963 sends failed, against none before. Its oldest outbox had no row, and the rows of later ones could not go. Hence the 8 and the 64.
+  With the heap's share full, that can still happen. To end it, a producer would have to renumber an outbox that is known to be unwritten.
+- A seal's refusal acquits an attempt before its digest is compared, so a clone was told "not written" of a message that the other had saved. That was possible before, and the floor made it usual.
+
+## What it gains
+
+[Rows.java](trials/checkpoints/Rows.java) applies thin producers' appends to one log of 67 lanes. These are three runs in turn, on three cores of a shared machine, with [checkpoints off the loop](checkpoints.md) on both sides.
+
+| producers | rows | heap charged, kB | checkpoint, kB | applying a message, ns of CPU |
+| --- | --- | --- | --- | --- |
+| 6,000 | 402,000 | 8,423 | 3,824 | 752, 381, 1,185 |
+| … confirming | 6,000 | 504 | 163 | 369, 262, 318 |
+| 20,000 | 1.3 million | 27,332 | 12,832 | 730, 614, 800 |
+| … confirming | 20,000 | 1,680 | 520 | 329, 574, 588 |
+
+Each of its producers has one send in flight. Closing a segment takes the loop 2 to 4 ms either way. A frame grows by 3 to 6 bytes, and an entry by 2 to 5 for each run of appends. No packet is added.
+
+**Not built:** one flat array for all producers, as the prototype had. A producer still has an object and two small arrays.
+A producer whose oldest outbox never empties confirms nothing new until it does. Such producers are fat, and so few.

@@ -58,6 +58,7 @@ final class Answers {
     LaneQueue<Arrival> queue = arrival.queue;
     if (queue != null) {
       queue.count(-arrival.count(), -arrival.recordBytes(), arrival.deferred);
+      quotas.rowRoom.release(arrival);
       if (arrival.isNumbered()) {
         numbered.queued.remove(arrival);
       }

@@ -22,6 +22,9 @@ final class Arrival extends Proposals.Pending {
   /** Null unless it has joined the log's queue. */
   LaneQueue<Arrival> queue;
 
+  /** Null unless it has claimed a row. */
+  RowRoom.Owner claimant;
+
   Trace trace;
 
   Arrival(Answers answers, Client client, AppendsReader in, long now) {

@@ -83,6 +83,7 @@ final class TopicQuotas {
     }
   }
 
+  final RowRoom rowRoom = new RowRoom();
   private final LeaderContext context;
   private final Int2ObjectHashMap<Usage> byTopic = new Int2ObjectHashMap<>();
   private final RefusedBytes refused = new RefusedBytes();
@@ -191,12 +192,23 @@ final class TopicQuotas {
 
   private boolean mayRemember(Lane lane, Append append, Usage usage) {
     long bytes = lane.sequences().bytes();
-    long limitBytes = deduplicationLimitOf(usage);
     long capBytes = deduplicationCapOf(usage);
-    return bytes < Math.min(limitBytes, capBytes)
-        || lane.sequences().hasRoomFor(lane.rowOf(append), lane.id(), append.confirmed)
-        || (bytes < Math.min(DEDUPLICATION_CEILING * limitBytes, capBytes)
-            && (lane.sequences().knows(lane.rowOf(append)) || isRecentChild(lane)));
+    return isBelowLimit(lane, usage)
+        || (bytes < Math.min(DEDUPLICATION_CEILING * deduplicationLimitOf(usage), capBytes)
+            && (lane.sequences().knows(lane.rowOf(append)) || isRecentChild(lane)))
+        || rowRoom.fits(lane, append, bytes < capBytes);
+  }
+
+  private boolean isBelowLimit(Lane lane, Usage usage) {
+    return lane.sequences().bytes()
+        < Math.min(deduplicationLimitOf(usage), deduplicationCapOf(usage));
+  }
+
+  void onQueued(Lane lane, Arrival arrival) {
+    onAdmitted(lane, arrival.length);
+    if (!arrival.isNumbered() && !isBelowLimit(lane, byTopic.get(arrival.topic))) {
+      rowRoom.claim(lane, arrival);
+    }
   }
 
   /** Its producers may be known only to its parent's log. */

@@ -63,14 +63,13 @@ final class ProducerRows {
     return floor;
   }
 
-  /** Whether a new row would take no more room, once that number is confirmed. */
-  boolean hasRoomAfter(long confirmed) {
+  /** How many rows would be left once that number is confirmed. */
+  int sizeAfter(long confirmed) {
+    int left = 0;
     for (int row = 0; row < size; row++) {
-      if (next(row) <= confirmed) {
-        return true;
-      }
+      left += next(row) > confirmed ? 1 : 0;
     }
-    return size < room();
+    return left;
   }
 
   /** Raises the floor, and drops the rows that it now stands for. */

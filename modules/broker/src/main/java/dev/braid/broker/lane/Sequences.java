@@ -78,9 +78,15 @@ public final class Sequences {
     return hasIds && !hasRow(rowKey, lane) && next(rowKey, lane) < next(producer, lane);
   }
 
-  /** Whether the producer's append to that lane, with its confirmation, needs no more room. */
-  public boolean hasRoomFor(long producer, long lane, long confirmed) {
-    return hasRow(producer, lane) || (rows != null && rows.hasRoomAfter(confirmed));
+  /** Whether it has a row in the lane that would outlast this confirmation. */
+  public boolean keepsRow(long producer, long lane, long confirmed) {
+    return hasRow(producer, lane) && rows.next(row) > confirmed;
+  }
+
+  /** How many rows it could add, after this confirmation, within its room or else so many. */
+  public int spareRows(long producer, long confirmed, int allowed) {
+    ProducerRows its = producers.get(producer);
+    return its == null ? 0 : Math.max(its.room(), allowed) - its.sizeAfter(confirmed);
   }
 
   /** Null if it has none. */

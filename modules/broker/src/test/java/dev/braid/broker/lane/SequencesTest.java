@@ -261,8 +261,8 @@ class SequencesTest {
     admitConfirming(sequences, 1, 1, 1);
     long bytes = sequences.bytes();
 
-    assertThat(sequences.hasRoomFor(PRODUCER, laneOf(2), 1)).isFalse();
-    assertThat(sequences.hasRoomFor(PRODUCER, laneOf(2), 2)).isTrue();
+    assertThat(sequences.spareRows(PRODUCER, 1, 0)).isZero();
+    assertThat(sequences.spareRows(PRODUCER, 2, 0)).isOne();
     admitConfirming(sequences, 2, 2, 1);
     assertThat(sequences.bytes()).isEqualTo(bytes);
   }

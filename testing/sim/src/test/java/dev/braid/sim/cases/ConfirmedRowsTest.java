@@ -41,6 +41,7 @@ class ConfirmedRowsTest {
     ITS_LANE_MOVES
   }
 
+  private TopicSettings settings = TopicSettings.DEFAULT.withSplitting(false);
   private Shop shop;
   private int log;
   private List<LaneInfo> lanes;
@@ -124,6 +125,37 @@ class ConfirmedRowsTest {
     assertThat(shop.marks("intake.duplicate")).isPositive();
   }
 
+  @Test
+  void atItsTopicsCeilingAProducersBurstIsSavedInAFewRows() {
+    settings = settings.withDeduplicationBytes(PRODUCER_BYTES);
+    open(6);
+    SimProducer producer = shop.producers.getFirst();
+    shop.run(2);
+    lanes.forEach(lane -> save(producer, lane));
+    lanes.forEach(lane -> producer.send(keyOf(lane), "order"));
+    shop.close();
+
+    assertThat(shop.marks("intake.too_many_producers")).isPositive();
+    assertThat(heldBytes()).isLessThanOrEqualTo(PRODUCER_BYTES + 8 * ROW_BYTES);
+  }
+
+  /** Its outboxes then overlap, so that a finished one's row is not yet confirmed. */
+  @Test
+  void atItsTopicsCeilingAProducerGoesOnInTheLanesThatItHadWrittenTo() {
+    settings = settings.withDeduplicationBytes(PRODUCER_BYTES);
+    open(6);
+    SimProducer producer = shop.producers.getFirst();
+    shop.run(2);
+    lanes.forEach(lane -> save(producer, lane));
+    for (int i = 0; i < 1_000; i++) {
+      producer.send(keyOf(shop.world.dice().pick(lanes)), "order");
+      shop.run(i % 100 == 0 ? 0.1 : 0.0001);
+    }
+    shop.close();
+
+    assertThat(shop.marks("intake.too_many_producers")).isPositive();
+  }
+
   /** A send stays in its socket. The producer saves it by another way, and confirms it. */
   private void sendALateCopy(Meanwhile meanwhile) {
     SimProducer producer = shop.producers.getFirst();
@@ -184,11 +216,11 @@ class ConfirmedRowsTest {
     open(format, LogSettings.DEFAULT);
   }
 
-  private void open(int format, LogSettings settings) {
+  private void open(int format, LogSettings logs) {
     World world = World.scripted();
-    SimCluster cluster = SimCluster.found(world, 3, 1, settings, Tuning.DEFAULT, format);
+    SimCluster cluster = SimCluster.found(world, 3, 1, logs, Tuning.DEFAULT, format);
     cluster.awaitWhole();
-    shop = new Shop(world, cluster, 60, TopicSettings.DEFAULT.withSplitting(false));
+    shop = new Shop(world, cluster, 60, settings);
     log = shop.startingLanes.getFirst().log();
     lanes = shop.startingLanes.stream().filter(lane -> lane.log() == log).toList();
   }

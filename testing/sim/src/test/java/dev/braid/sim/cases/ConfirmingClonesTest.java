@@ -42,7 +42,11 @@ class ConfirmingClonesTest {
     }
     second.send(lanes.get(0));
 
-    assertThat(second.outcomes).as("the second clone").singleElement().asString().contains("clone");
+    assertThat(second.outcomes)
+        .as("the second clone")
+        .singleElement()
+        .asString()
+        .contains("unknown: ", "clone");
     first.send(lanes.get(0));
     assertThat(first.outcomes).containsExactly("saved", "saved", "saved");
   }
@@ -107,7 +111,7 @@ class ConfirmingClonesTest {
 
         @Override
         protected void failed(String reason) {
-          outcomes.add(reason);
+          outcomes.add((mayBeWritten() ? "unknown: " : "not written: ") + reason);
         }
       };
     }
