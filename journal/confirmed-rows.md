@@ -41,14 +41,16 @@ A prototype of a node with several loops carried 35,000 messages a second with t
 It also held with a clone that confirms anything, any number of times (16 million states), which is too large for CI beside the rest.
 The first form left out the digest in rule 6's last step, and Spin found the gap. The code already had it.
 
+On real nodes, a proxy held sockets for 1 to 12 s while lanes split and merged. None of 56,295 messages was stored twice; with the floor ignored, 916 were.
+
 `ConfirmedRowsTest` holds a frame in its socket while the producer saves it by another way and confirms it. `ConfirmingClonesTest` has the clones.
 The seeds have a fault `LATE_COPIES`, and `PlantedBugsTest` finds the missing floor with them.
 
 A model that had not written the code then attacked it, on real processes too, and found three faults. None stored a second copy.
 
-- The first rule for a topic's ceiling looked only at applied state. One spare row then admitted a whole burst, the arrays grew, and that was more room: 100 producers held 69 times their limit. Hence the claims.
+- The first rule for a topic's ceiling looked only at applied state. One spare row then admitted a whole burst, the arrays grew, and that was more room: 100 producers held 69 times their limit. Hence the claims: they now hold 1.8 times, and fb4bf858 1.4.
 - At the ceiling, a producer stuck in lanes that it had just written to: 6,299 of 15,963 sends failed, against none before. Its oldest outbox had no row, and the rows of later ones could not go. Hence the 8 and the 64.
-  With the heap's share full, that can still happen. To end it, a producer would have to renumber an outbox that is known to be unwritten.
+  [A part of that is left](bugs/confirming-producer-waits-at-a-ceiling.md).
 - A seal's refusal acquits an attempt before its digest is compared, so a clone was told "not written" of a message that the other had saved. That was possible before, and the floor made it usual.
 
 ## What it gains

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer's confirmed rows go, and the copies that come later are still not stored. */
 class ConfirmedRowsTest {
@@ -154,6 +156,23 @@ class ConfirmedRowsTest {
     shop.close();
 
     assertThat(shop.marks("intake.too_many_producers")).isPositive();
+  }
+
+  /** Format 5 is the control. */
+  @ParameterizedTest(name = "format {0}")
+  @ValueSource(ints = {5, 6})
+  @KnownBug(value = "confirming-producer-waits-at-a-ceiling", failure = "refusals", cases = "6")
+  void atItsTopicsCeilingAProducerIsNotRefusedWhereItHasJustWritten(int format) {
+    open(format);
+    SimProducer producer = shop.producers.getFirst();
+    lanes.forEach(lane -> save(producer, lane));
+    var lowered = settings.withDeduplicationBytes(PRODUCER_BYTES);
+    shop.admin.call(new Operation.AlterTopic(Shop.TOPIC, lowered), Result.Done.class);
+    shop.run(3);
+    lanes.forEach(lane -> producer.send(keyOf(lane), "order"));
+    shop.close();
+
+    assertThat(shop.marks("intake.too_many_producers")).as("refusals").isZero();
   }
 
   /** A send stays in its socket. The producer saves it by another way, and confirms it. */
