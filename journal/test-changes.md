@@ -1434,3 +1434,8 @@ No second reader has seen these:
 
 - `SafeDefaultsIT.theLastMessageOfASlicedLaneIsNotDeleted` waited for a lag of zero, and then asserted that the lane was still in slices. They rejoin at about that moment, and once did so first. It now sends its backlog again until one view shows both. The last message, the deletion and the verdict are unchanged. **Second reader:** As strict. Only the set-up is repeated, and a lag that never ends still fails. As before, the slices may rejoin between that view and the last message, so a pass does not always show the sliced case.
 - `OldFoldersIT` once failed when the release of its parked sub-key had an unknown outcome, which a lane's new leader gives for an old one's ticket. The change of leader was inferred, and not traced. It now repeats the release after that one answer, as an operator would. It must still get each parked message once, in order. **Second reader:** As strict on what is delivered. It no longer fails on `EXPIRED`, which the guarantees allow; any other error still fails it, and a release that never succeeds fails the read that follows.
+
+## One hot order
+
+- `StormTest.oneHotOrderIsIsolatedAndNotSplitAgain` wanted the order in a lane of its own. Since [large orders](large-orders.md) are left to slices, that is chance: it failed on four of seeds 1 to 6 at ca96e622, and on its own seed after a change to the producer. It now wants the order alone in a slice, which a lane of its own also gives, and afterwards one lane of one slice. It passes on all six. The load, the times and the count of seals are unchanged.
+- One case each in `ArchiveIT` and `MirrorIT` gained a sub-key header among its topic's settings. `TlsNetworkTest`'s loaded loop is now expected to have a `braid-front` thread.

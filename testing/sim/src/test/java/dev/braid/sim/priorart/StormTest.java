@@ -5,6 +5,10 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.ProducerOptions;
+import dev.braid.protocol.model.LaneInfo;
+import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.model.Position;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Reply;
@@ -118,13 +122,15 @@ class StormTest extends Stage {
   void oneHotOrderIsIsolatedAndNotSplitAgain() {
     splitByItselfFor(4);
     offer(1_500, 3, () -> ORDER);
-    assertThat(owner().range().width()).isOne();
+    // In a lane of its own, or if the lane was left to slices, in a slice.
+    assertThat(slicesOf(owner())).contains(Range.only(Position.of(KEY, ORDER)));
     int seals = cluster.lineage().seals().size();
 
     offer(1_500, 10, () -> ORDER);
     assertThat(cluster.lineage().seals()).hasSize(seals);
     offer(50, 90, this::newOrder);
     assertThat(admin.openLanes(TOPIC)).hasSize(1);
+    assertThat(slicesOf(owner())).containsExactly(Range.ALL);
     finish();
   }
 
@@ -157,6 +163,14 @@ class StormTest extends Stage {
     List<SimWorker> hired = hire(workers, MILLISECOND);
     offer(50, 2, this::newOrder);
     return hired;
+  }
+
+  private List<Range> slicesOf(LaneInfo lane) {
+    return cluster.leaderOf(lane.log()).broker().report().lanes().stream()
+        .filter(it -> it.lane() == lane.id())
+        .flatMap(it -> it.cursors().getFirst().slices().stream())
+        .map(NodeReport.OfSlice::range)
+        .toList();
   }
 
   private String newOrder() {
