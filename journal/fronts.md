@@ -48,6 +48,17 @@ Producers with TLS send to one leader of three nodes, with data in memory, under
 
 Fronts were used from 30,000. **The host was slower in the first run's last three steps:** its producers, which had not changed, took 14 to 59% more. So the fall in total CPU is not shown, and a part of the loop's is noise. The prototype had taken a quarter off the loop.
 
+**Two later pairs, in turn and with the final rules, gained much less.** Other jobs shared their cores.
+
+| thousands a second | the nodes' loops | in all | median delivery, ms | p99 |
+| ---: | --- | --- | --- | --- |
+| 2 | 391, 354; 393, 372 | 675, 584; 620, 615 | 8, 5; 6, 6 | 41, 9; 13, 18 |
+| 15 | 51, 55; 48, 47 | 103, 102; 110, 103 | 15, 10; 10, 12 | 37, 17; 19, 32 |
+| 45 | 23, 23; 21, 21 | 53, 55; 58, 57 | 17, 20; 16, 20 | 135, 66; 46, 72 |
+| 60 | 19, 18; 18, 18 | 44, 36; 52, 48 | 57, 225; 42, 55 | 245, 450; 88, 125 |
+
+Each cell has both runs before, and then both after. So by themselves fronts take about a tenth off the loop at 45,000, for 7% more CPU in all, and shorten the tail near the ceiling. At 60,000 the loop saves little, and the node takes a quarter more, partly since the old one was behind and shared its packets.
+
 **With none to spare, fronts lose.** 2,000 producers, and three cores for everything, though each node was told that it had eight. Simulations of lower priority shared those cores.
 
 | at 20,000 a second | in all | median delivery, ms |
