@@ -59,6 +59,11 @@ Packing takes a send from four objects to one. The benchmark's callback holds ab
 | --- | ---: | ---: | ---: | ---: |
 | before | 207 | 132 | 91 | 1.5 |
 | last, for a quarter of each turn's length | 1,004 | 279 | 48 | 9.4 |
+| before, again | 285 | 237 | 90 | 5.2 |
+| not last: the nearest to what was kept | 348 | 291 | 81 | 5.4 |
+| last, for 0.25 ms, beside a build | 1,020 | 500 | 14 | 10.0 |
+| last, for 1 ms, with the other client cores full | 399 | 324 | 57 | 8.2 |
+| only its frames last, for 0.25 ms | 208 | 123 | 90 | 2.3 |
 
 We infer that a share in proportion to the turn runs away: a late task is cheap, but the writes and reads that it sets off are not, and they lengthen the next turn.
 
