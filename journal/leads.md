@@ -60,3 +60,7 @@ None of these was traced or shown.
 - `ReliefTest.nothingMovesWhenEveryBrokerIsAsFull` fails on about one seed in six: a full log sheds to another.
 - With nodes that saw four cores, `PageTest`'s lanes twice failed to merge from 8 to 6 in two minutes. It passes on eight.
 - fb4bf858's TypeScript client once overlapped a blocked call on today's nodes, after two kills. It was not tried on its own release's.
+- By reading: two copies that were made a second apart have Kafka offsets a million apart. So once a partition has a million messages, an offset of one may be taken for the other's.
+- By reading: a switch and a restore carry no note of [possible second copies](../docs/named-producers.md#possible-second-copies), so the new site's health would not report them.
+- `key split` answers a key of 70,000 bytes with "a malformed frame". It takes an `--until` 200 million years away.
+- Of three copies under three principals, one skipped unconfirmed rows, which breaks the second rule. Two names then stored 1,040 rows twice, and health passed. Presumably the skip told them apart for good. With no skip, none was.
