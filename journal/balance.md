@@ -68,3 +68,7 @@ With `LoadShedder` and the hand-over of a slow machine both off, these runs were
 - Hand-overs still follow noise on a starved host. They could ask for a gain in the longer average too.
 - A lost node's relaying is not added to the survivors' estimates, so they seem to have room for a second.
 - A new controller forgets which nodes have given work away.
+
+## On 90 brokers
+
+**The question,** which one machine cannot answer: where hosts steal unequal shares of the CPU, does dealing by room bring `hard-cases-90`'s longest write under 5 s, or does it flap and do harm? Ten logs are too few to tell, and the simulator's price is fitted.
