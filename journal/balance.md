@@ -72,3 +72,22 @@ With `LoadShedder` and the hand-over of a slow machine both off, these runs were
 ## On 90 brokers
 
 **The question,** which one machine cannot answer: where hosts steal unequal shares of the CPU, does dealing by room bring `hard-cases-90`'s longest write under 5 s, or does it flap and do harm? Ten logs are too few to tell, and the simulator's price is fitted.
+
+**It does neither: the lost zone is as bad as before.** This is one run of 0521d43a, on 135 machines of 4 cores, which cost 47 core-hours. That commit also has [front loops](fronts.md), confirmed rows and [the producer's classes](quiet-producer.md), so no part's share can be told.
+fb4bf858's two runs were [on other machines](trials/lost-zone/RESULTS.md), whose skeleton was twice as late. [The summary](trials/balance/hard-cases-90.txt) and [the machines' figures](trials/balance/hard-cases-90-machines.txt) are kept.
+
+| | fb4bf858 | 0521d43a |
+| --- | ---: | ---: |
+| safe; failed sends | yes; 0 | yes; 0 of 58 million |
+| longest write, s | 23.7; 16.4 | **28.9**, and 26.9 outside the sales |
+| other keys' p99 in a typical second, ms | 930; 963 | 1,106 |
+| the same in the worst second | 7,900; 14,500 | 5,210 |
+| the skeleton's typical p99 | 345 | 160 |
+| CPU stolen from the median broker after the kill; from the worst | 9 to 14%; about 60% | 4%; 57% |
+| seals | | 428 |
+
+- **Late sends wait in their producers.** Those over 500 ms spent 1,035 ms there, 83 in a relay, and 35 at the leader. Relays pushed back 785,000 times. So the next thing to mend is how a full node shares itself between relayed and direct senders, as in the simulator.
+- **The old shedder still does most of the moving.** It began 384 seals, and lending by room began 23. Another 69 were lanes going home.
+- **Hand-overs did not flap much.** 106 were ordered, of 60 logs. 36 logs had two or more, which a zone's loss and return would explain, and seven had three or more. 17 came in the cold start's first 15 s.
+- **Other keys did not recover when the zone came back.** Their p99 stayed above 1.9 s from the kill until the sales ended, and peaked again 3 s after the return.
+- The median broker's machine was a third idle after the kill. Its loop ran for 0.36 of the time and awaited a core for 0.24; its fronts ran for 0.19, and awaited one for 0.31.
