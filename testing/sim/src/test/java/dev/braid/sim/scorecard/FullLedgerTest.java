@@ -2,11 +2,14 @@ package dev.braid.sim.scorecard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.sim.scorecard.Load.Cluster;
 import dev.braid.sim.scorecard.Load.Handler;
 import dev.braid.sim.scorecard.Load.Sale;
 import dev.braid.sim.world.World;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A sale that its group cannot take waits by itself, and gets what other keys leave. */
@@ -15,6 +18,7 @@ class FullLedgerTest {
   private static final Cluster CLUSTER = Cluster.of(3, 12, 8, new Handler(1, 0.8, 5, 1));
 
   private static final Sale SALE = Sale.of(1, 2, 14_000, 2);
+  private static final Load BESIDE_A_LARGE_KEY = Load.of(CLUSTER, 2_500, 9, SALE).skewed(1.5);
 
   private static void waitsByItself(Load load) {
     Score score = new Trial(World.scripted(), load).run();
@@ -24,8 +28,25 @@ class FullLedgerTest {
   }
 
   @Test
+  @KnownBug(
+      value = "sale-rises-on-a-busy-worker",
+      failure = "actual: [56]\\d\\.\\d+ to be less than: 50",
+      sometimes = true)
   void besideALargeKeyThatStaysSplit() {
-    waitsByItself(Load.of(CLUSTER, 2_500, 9, SALE).skewed(1.5));
+    waitsByItself(BESIDE_A_LARGE_KEY);
+  }
+
+  /** That bug shows on one seed in ten, and its mark must hide nothing that shows on most. */
+  @Test
+  void andOnMostSeeds() {
+    List<Score> scores =
+        LongStream.rangeClosed(101, 105)
+            .mapToObj(seed -> new Trial(World.scripted(seed), BESIDE_A_LARGE_KEY).run())
+            .toList();
+    assertThat(scores).allMatch(it -> it.hotLateP99() > 1_000 && it.busyPercent() > 80);
+    assertThat(scores)
+        .filteredOn(it -> it.worstSecond() < Score.QUIET_MILLIS)
+        .hasSizeGreaterThan(2);
   }
 
   @Test
