@@ -1,9 +1,9 @@
 # Front loops
 
-**The problem.** Sockets and TLS are over half of what a thin message costs, and a node is one thread. [Its helpers](several-loops.md) made the system calls, but the loop still polled every socket, prepared and finished each job, and touched each connection four times for a send and its answer.
+**The problem.** Sockets and TLS are over half of what a thin message costs, and a node is one thread. [Its I/O threads](several-loops.md) made the system calls, but the loop still polled every socket, prepared and finished each job, and touched each connection four times for a send and its answer.
 With TLS it was 70% busy at 45,000 messages a second, where a broker of the harder target needs 83,000.
 
-**Decision.** While the node's loop uses over half a core and has many packets to read, clients' sockets move to other loops, which poll, decrypt, cut frames, encrypt and write. The node's loop takes and gives whole frames. Reading ahead by helpers is gone.
+**Decision.** While the node's loop uses over half a core and has many packets to read, clients' sockets move to other loops, which poll, decrypt, cut frames, encrypt and write. The node's loop takes and gives whole frames. Reading ahead by I/O threads is gone.
 
 ## The design
 

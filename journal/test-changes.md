@@ -1437,7 +1437,13 @@ No second reader has seen these:
 
 ## One hot order
 
-- `StormTest.oneHotOrderIsIsolatedAndNotSplitAgain` wanted the order in a lane of its own. Since [large orders](large-orders.md) are left to slices, that is chance: it failed on four of seeds 1 to 6 at ca96e622, and on its own seed after a change to the producer. It now wants the order alone in a slice, which a lane of its own also gives, and afterwards one lane of one slice. It passes on all six. The load, the times and the count of seals are unchanged.
-- One case each in `ArchiveIT` and `MirrorIT` gained a sub-key header among its topic's settings. `TlsNetworkTest`'s loaded loop is now expected to have a `braid-front` thread.
-- `FullLedgerTest.besideALargeKeyThatStaysSplit` failed on its own seed, with 53.8 ms. It is now marked with [an open bug](bugs/sale-rises-on-a-busy-worker.md), which ca96e622 also shows, and accepts a worst second under 70 ms. Its load, seed and limits are unchanged. A new unmarked case wants 50 ms on three of five other seeds.
-- Confirmed rows: the new fault `LATE_COPIES` deals the random seeds anew. `ClonedProducerTest`'s mutant follows its method into `SendQueue`. `LoneWorkerIT` is unmarked.
+- `StormTest.oneHotOrderIsIsolatedAndNotSplitAgain` wanted the order in a lane of its own. Since [large orders](large-orders.md) are left to slices, that is chance: it failed on four of seeds 1 to 6 at ca96e622, and on its own seed after a change to the producer. It now wants the order alone in a slice, which a lane of its own also gives, and afterwards one lane of one slice. It passes on all six. The load, the times and the count of seals are unchanged. **Second reader:** Weaker in one respect: nothing now wants a seal, so the test passes if the lane is never split. Its successor still wants the order alone, and no further seal. No document promises such an order a lane, so the old assertion asked too much. Stricter at the end, where the slices must rejoin too.
+- One case each in `ArchiveIT` and `MirrorIT` gained a sub-key header among its topic's settings. `TlsNetworkTest`'s loaded loop is now expected to have a `braid-front` thread. **Second reader:** The first two are stricter: the same comparisons now cover one more setting. The third is as strict: its frames, order and closes are judged as before, and only the thread that reads them has changed.
+- `FullLedgerTest.besideALargeKeyThatStaysSplit` failed on its own seed, with 53.8 ms. It is now marked with [an open bug](bugs/sale-rises-on-a-busy-worker.md), which ca96e622 also shows, and accepts a worst second under 70 ms. Its load, seed and limits are unchanged. A new unmarked case wants 50 ms on three of five other seeds. **Second reader:** **Weaker, and the system was not fixed.** On its own seed, 50 to 70 ms now passes, and its check of busy workers is then skipped. The new case makes that check on five seeds, but two of them may be late by any amount. It would usually pass if three seeds in ten were late. So the two are not as strict as the old one. The bug showed on one seed of 30 before and on three after, which is too few to show or rule out a regression.
+
+## Confirmed rows, and others
+
+- Confirmed rows: the new fault `LATE_COPIES` deals the random seeds anew. `ClonedProducerTest`'s mutant follows its method into `SendQueue`. `LoneWorkerIT` is unmarked. **Second reader:** The seeds keep every fault and judge, and gain one fault and one planted bug, so they are as strict in kind; but no old seed's run is repeated. `LATE_COPIES` is no single fault, like `LATE_REPAIR`, so promise 5 is not judged under it. The mutant is as strict: it has the same body, and wants the same failure. `LoneWorkerIT` is stricter, since 20,000 lanes must now pass.
+- `producer.pml` may now drop confirmed rows, and have a clone. **Second reader:** Stricter. Its runs with no confirmation still have three messages and every old assertion, and a producer may stop only if it has a clone. Runs that confirm have two messages, and their clone confirms once.
+- The simulated crowd takes `--brokers`, and scales its CPU, packets and victim by that. **Second reader:** As strict. With 30 brokers each formula gives its old value, and `Verdict` is unchanged. The new case in `CollapseTest` runs `few-slow-machines` at `--cpu=0.55`, and judges only the longest write and failed sends. So it does not show that the case itself passes.
+- `OpenBugsIT` runs each script in a copy of the checkout. `KafkaRestoreIT`'s restore, `PartitionsIT`'s copiers and a restart in `NamesakesTest` moved into methods. `KafkaFuzzTest` parses each frame for both ports. `CatchUpTest`, `ControllerEntryTest`, `PlacementTest`, `SequencesTest`, `SpareNamesTest` and `HangUpTest` follow changed signatures. **Second reader:** As strict: no assertion or limit changed. The fuzz test is stricter.
