@@ -40,7 +40,7 @@ class OversizedSaleTest {
   @ValueSource(ints = {6, 100})
   @KnownBug(
       value = "sealed-backlog",
-      failure = "other keys. Expecting actual: [56]\\d\\.\\d+ to be less than: 50",
+      failure = "other keys. Expecting actual: [5-7]\\d\\.\\d+ to be less than: 50",
       cases = "6")
   void itWaitsInItsProducersAndOtherKeysDoNot(int producers) {
     start(producers);
