@@ -20,6 +20,9 @@ With 8 GB on each node, fb4bf858 refilled a wiped node at 134 MB/s, and drained 
 **One measure yields to everything.** A commit can wait behind a copy at the source's disk, on the connection that they share, or at the receiver's disk. The time from asking for a chunk to its sync covers all three.
 `CopyWindow` grows by a chunk at each sync while that is under 15 ms plus two syncs of one chunk, and otherwise shrinks by a quarter. One chunk is the old design, so a copy never starves. Sixteen is the most, and at most four are unanswered, since a connection between nodes drops what exceeds 4 MiB.
 
+**A dropped chunk is asked for again.** At first one cost the whole file, after a second's silence. A connection with little room then dropped the same chunk at every attempt, and a log that needed that replica stayed stopped: three of 3,000 seeds showed it.
+Now, after half a second, the download goes on from the missing chunk, and allows half as many to be unanswered. That limit does not grow again within the refill.
+
 **The second peer first lists its segments.** It is often the dead one, and it may have compacted differently. To try it blindly would cost most refills a second, and have it suspect files that it had yet to close.
 
 Files are opaque: a name, a size and a checksum. As before, each is renamed only once its checksum is right, and the checkpoint is installed last, so a power cut loses only the files that were under way. A finished file is dropped from the page cache.

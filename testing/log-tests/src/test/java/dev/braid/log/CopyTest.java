@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.model.NodeReport;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +124,34 @@ class CopyTest {
     awaitWhole();
 
     assertThat(waited[0]).as("behind one chunk of each peer").isBetween(1L, 40 * MILLISECOND);
+  }
+
+  @Test
+  void aConnectionWithRoomForOneChunkCostsNoFile() {
+    fill();
+    Set<Node> sending = new HashSet<>();
+    lose =
+        letter -> {
+          if (!(letter.message() instanceof LogMessage.Chunk)) {
+            return false;
+          } else if (sending.add(letter.from())) {
+            cluster.world.after(
+                2 * MILLISECOND,
+                () -> {
+                  sending.remove(letter.from());
+                  cluster.deliver(letter);
+                });
+          }
+          return true;
+        };
+    wiped.start();
+    awaitWhole();
+
+    assertThat(wiped.count("log.chunk_lost")).isPositive();
+    assertThat(fetches)
+        .extracting(it -> (LogMessage.FetchChunk) it.message())
+        .filteredOn(it -> it.at() == 0)
+        .doesNotHaveDuplicates();
   }
 
   @Test

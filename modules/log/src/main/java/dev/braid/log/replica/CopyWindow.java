@@ -10,9 +10,6 @@ import dev.braid.protocol.port.Clock;
 final class CopyWindow {
   static final int MOST_BYTES = 16 * Download.CHUNK_BYTES;
 
-  /** A connection between nodes drops what exceeds 4 MiB, and the logs of both share it. */
-  static final int MOST_UNANSWERED = 4;
-
   /**
    * How long a chunk may take, besides its own sync and one that was under way. It is not reckoned
    * from the quickest chunk, since each new stream would add to the queue that it found.
@@ -21,6 +18,9 @@ final class CopyWindow {
 
   private final int mostChunks;
   private int chunks = 1;
+
+  /** A connection between nodes drops what exceeds 4 MiB, and the logs of both share it. */
+  private int mostUnanswered = 4;
 
   /** What a sync takes with a window of one. Not the quickest: some find their work done. */
   private long leanSyncNanos;
@@ -31,6 +31,15 @@ final class CopyWindow {
 
   int chunks() {
     return chunks;
+  }
+
+  int mostUnanswered() {
+    return mostUnanswered;
+  }
+
+  /** The connection may have had no room for a chunk behind the others. */
+  void onLost() {
+    mostUnanswered = Math.max(1, mostUnanswered / 2);
   }
 
   /** A sync took so long, and ended so long after the first of its chunks was asked for. */

@@ -58,6 +58,9 @@ final class Download {
   private long written;
   private long synced;
 
+  /** The last chunk that was asked for while another was unanswered; or -1. */
+  private long pipelined = -1;
+
   private long silentSince;
   private long mayAskAt;
   private boolean urgent;
@@ -107,7 +110,7 @@ final class Download {
   }
 
   private void askForMore() {
-    int mostUnanswered = vote == null ? CopyWindow.MOST_UNANSWERED : 1;
+    int mostUnanswered = vote == null ? window.mostUnanswered() : 1;
     while (!over
         && asked < chunks
         && asked - synced < window.chunks()
@@ -116,6 +119,7 @@ final class Download {
         pause();
         return;
       }
+      silentSince = asked == written ? context.nanos() : silentSince;
       ask();
     }
   }
@@ -133,7 +137,7 @@ final class Download {
   }
 
   private void ask() {
-    silentSince = asked == written ? context.nanos() : silentSince;
+    pipelined = asked > written ? asked : pipelined;
     askedAt.add(context.nanos());
     mayAskAt = urgent ? context.nanos() : pace.charge(lengthOf(asked));
     var fetch = new LogMessage.FetchChunk(part.segment(), part.name(), asked++ * CHUNK_BYTES);
@@ -228,9 +232,24 @@ final class Download {
   }
 
   void tick() {
-    if (written < asked && context.nanos() - silentSince > PATIENCE_NANOS) {
+    long silence = written < asked ? context.nanos() - silentSince : 0;
+    if (silence > PATIENCE_NANOS) {
       finish(Outcome.UNANSWERED);
+    } else if (!over && written <= pipelined && silence > PATIENCE_NANOS / 2) {
+      askAgain();
     }
+  }
+
+  /** Starting the file again would lose the same chunk, if the others had left no room for it. */
+  private void askAgain() {
+    context.marks().hit("log.chunk_lost");
+    window.onLost();
+    early.clear();
+    pipelined = -1;
+    for (; asked > written; asked--) {
+      askedAt.removeLast();
+    }
+    ask();
   }
 
   /** Its folder may be closing, so the draft is left to the next recovery. */
