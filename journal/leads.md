@@ -57,6 +57,8 @@ None of these was traced or shown.
 
 ## Since fb4bf858
 
+- By reading, a copy that asks again for a chunk which was only slow has about six unanswered, and not four, and has under half a second for the answer. One such stall halves its limit for the whole refill.
+- Why `OversizedSaleTest`'s own seed went from 52 ms to 74 has not been traced.
 - `ReliefTest.nothingMovesWhenEveryBrokerIsAsFull` fails on about one seed in six: a full log sheds to another.
 - With nodes that saw four cores, `PageTest`'s lanes twice failed to merge from 8 to 6 in two minutes. It passes on eight.
 - fb4bf858's TypeScript client once overlapped a blocked call on today's nodes, after two kills. It was not tried on its own release's.
