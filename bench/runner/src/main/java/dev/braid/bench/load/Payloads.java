@@ -6,8 +6,8 @@ import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 
 /**
- * Payloads: {@code order:int64 serial:int64 scheduled:int64}, then random bytes to a log-normal
- * size.
+ * Payloads: {@code order:int64 serial:int64 scheduled:int64}, then random bytes or JSON, to a
+ * log-normal size.
  */
 public final class Payloads {
   private static final int HEADER_BYTES = 24;
@@ -22,10 +22,14 @@ public final class Payloads {
   private final double median;
   private final double sigma;
 
+  /** Null if payloads are random. */
+  private final PaymentEvents events;
+
   Payloads(Workload.Traffic traffic, SplittableRandom random) {
     this.random = random;
     this.median = traffic.medianBytes();
     this.sigma = Math.log(traffic.p99Bytes() / median) / P99_DEVIATIONS;
+    this.events = traffic.json() ? new PaymentEvents(random) : null;
   }
 
   byte[] make(long order, long serial, long scheduled) {
@@ -34,6 +38,9 @@ public final class Payloads {
             Math.round(median * Math.exp(sigma * random.nextGaussian())), HEADER_BYTES, MOST_BYTES);
     ByteBuffer payload =
         ByteBuffer.allocate(size).putLong(order).putLong(serial).putLong(scheduled);
+    if (events != null) {
+      events.fill(payload, order);
+    }
     while (payload.remaining() >= Long.BYTES) {
       payload.putLong(random.nextLong());
     }

@@ -80,7 +80,7 @@ public final class Chaos {
         new Workload.Layout(6, 12, 3, false),
         new Workload.Topic(null, null),
         new Workload.Producers(60, 0, 0, 0.2),
-        new Workload.Traffic(1_000, 300, 0.8, 64, 256, 3, 8, 2_000),
+        new Workload.Traffic(1_000, 300, 0.8, 64, 256, false, 3, 8, 2_000),
         sales,
         List.of(
             new Workload.Group(GROUP, 12, Workload.Handler.plain(500), null, List.of()),

@@ -46,6 +46,7 @@ public record Workload(
       double zipf,
       int medianBytes,
       int p99Bytes,
+      boolean json,
       int fewestEvents,
       int mostEvents,
       double orderSpanMillis) {
@@ -56,6 +57,7 @@ public record Workload(
           zipf,
           medianBytes,
           p99Bytes,
+          json,
           fewestEvents,
           mostEvents,
           orderSpanMillis);

@@ -120,6 +120,7 @@ public final class WorkloadFile {
         traffic.get("zipf").number(),
         median,
         payload.get("p99").integer(median, 1 << 20),
+        payload.get("json").isTrue(),
         fewest,
         events.list().getLast().integer(fewest, MOST),
         traffic.get("order_span_ms").number());

@@ -10,6 +10,7 @@ import dev.braid.bench.history.Time;
 import dev.braid.bench.load.Schedule.Event;
 import dev.braid.bench.workload.Workload;
 import dev.braid.bench.workload.WorkloadFile;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,18 @@ class TrafficTest {
         IntStream.range(0, 100_000).map(_ -> payloads.make(1, 2, 3).length).sorted().toArray();
     assertThat(sizes[50_000]).isBetween(250, 262);
     assertThat(sizes[99_000]).isBetween(990, 1_060);
+  }
+
+  @Test
+  void aJsonPayloadHasItsSizeAndItsIdentity() {
+    var traffic = new Workload.Traffic(1, 1, 1, 400, 400, true, 1, 1, 1);
+    byte[] payload = new Payloads(traffic, new SplittableRandom(1)).make(7, 8, 9);
+    assertThat(payload).hasSize(400);
+    assertThat(Payloads.order(payload)).isEqualTo(7);
+    assertThat(Payloads.scheduled(payload)).isEqualTo(9);
+    assertThat(new String(payload, 24, 376, StandardCharsets.UTF_8))
+        .startsWith("{\"event_id\":")
+        .contains("\"items\":[{\"sku\":");
   }
 
   @Test
