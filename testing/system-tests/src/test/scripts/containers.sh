@@ -37,6 +37,7 @@ chart() { helm "$@" "$deploy/helm" --values "$deploy/helm/example-values.yaml" -
 helm_chart() {
   command -v helm >/dev/null || give_up "no helm"
   chart lint --strict --quiet && chart template braid >rendered || broken "Helm refuses the chart"
+  grep -qx '  minAvailable: 2' rendered || broken "the budget does not keep two of three nodes"
   ! helm template braid "$deploy/helm" >/dev/null 2>&1 || broken "the chart takes a cluster with no nodes"
   mapfile -t named < <(chart install braid --dry-run=client | grep -oP -- '--node \K\S+')
   "$braid" credentials --dir keys "${named[@]/#/--node=}" >/dev/null || broken "the chart's notes make no credentials"
