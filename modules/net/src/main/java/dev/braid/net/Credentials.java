@@ -2,6 +2,7 @@ package dev.braid.net;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.netty.handler.ssl.OpenSsl;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
@@ -13,6 +14,7 @@ import java.security.cert.PKIXCertPathBuilderResult;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 public final class Credentials {
   private static final Map<String, String> SIGNATURES =
       Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA");
+  private static final int MOST_CURVE_BITS = 384;
   private static final Comparator<X509Certificate> BY_END =
       Comparator.comparing(X509Certificate::getNotAfter);
 
@@ -41,6 +44,13 @@ public final class Credentials {
     if (key != null && !isKeyOf(chain.get(0), key)) {
       throw new IllegalArgumentException(
           files.get(2) + " is not the key of the first certificate in " + files.get(1));
+    }
+    // BoringSSL verifies no signature of that curve, and says only that none is in common.
+    if (key instanceof ECKey curved
+        && curved.getParams().getOrder().bitLength() > MOST_CURVE_BITS
+        && OpenSsl.isAvailable()) {
+      throw new IllegalArgumentException(
+          files.get(2) + " is on the curve P-521, which nodes do not take. Use P-256 or P-384");
     }
   }
 

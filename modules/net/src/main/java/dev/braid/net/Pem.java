@@ -1,6 +1,7 @@
 package dev.braid.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.ssl.SslContext;
 import java.io.ByteArrayInputStream;
@@ -13,9 +14,14 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** What a PEM file held when it was read. */
 public record Pem(Path file, String text) {
+  private static final Pattern BLOCK =
+      Pattern.compile("(-----BEGIN [^-]+-----)([^-]*)(-----END [^-]+-----)");
+  private static final Pattern FILLER = Pattern.compile("[\\s\\h]|\\\\[rn]");
+
   /** All of its methods throw {@link IllegalArgumentException}, which names the file. */
   public static Pem read(Path file) {
     return new Pem(file, TextFile.read(file));
@@ -23,6 +29,10 @@ public record Pem(Path file, String text) {
 
   /** At least one. */
   public List<X509Certificate> certificates() {
+    if (BLOCK.matcher(text).results().count() != text.split("BEGIN ", -1).length - 1) {
+      throw new IllegalArgumentException(
+          file + " has a BEGIN line with no END, or with other than five hyphens at each side");
+    }
     try {
       return List.of(Parser.certificates(stream()));
     } catch (GeneralSecurityException | RuntimeException e) {
@@ -46,8 +56,23 @@ public record Pem(Path file, String text) {
     }
   }
 
+  /**
+   * Pasting indents a block, or turns its line ends into spaces or escapes. Netty takes neither.
+   */
   private InputStream stream() {
-    return new ByteArrayInputStream(text.getBytes(UTF_8));
+    String blocks =
+        BLOCK
+            .matcher(text)
+            .results()
+            .map(
+                it ->
+                    it.group(1)
+                        + "\n"
+                        + FILLER.matcher(it.group(2)).replaceAll("")
+                        + "\n"
+                        + it.group(3))
+            .collect(joining("\n"));
+    return new ByteArrayInputStream(blocks.getBytes(UTF_8));
   }
 
   /** A key must never reach a log. */
