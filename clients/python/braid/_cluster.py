@@ -37,8 +37,8 @@ os.environ.setdefault("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "200")
 
 _FORKS_FROM = (1, 80)
 
-# gRPC reports a connection that breaks under a stream in any of the last three ways.
-_RETRIABLE = {"UNAVAILABLE", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN"}
+# gRPC reports a proxy's 404 as UNIMPLEMENTED, and a connection that breaks in any of the last three ways.
+_RETRIABLE = {"UNAVAILABLE", "UNIMPLEMENTED", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN"}
 
 # One gateway may have an old copy of the rules, so these are believed only from several.
 _DENIALS = {"UNAUTHENTICATED", "PERMISSION_DENIED"}

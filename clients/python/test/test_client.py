@@ -620,6 +620,15 @@ class MistakesTest(unittest.TestCase):
         sent = Producer(beside_a_dead_one, "python-denied", ProducerOptions(deadline=2)).send(PAYMENT)
         self.assertEqual(sent.exception().code, "DEADLINE_EXCEEDED")
 
+    def test_a_proxy_with_no_route_ends_no_client(self):
+        routeless = grpc.server(ThreadPoolExecutor())
+        both = Cluster(f"127.0.0.1:{routeless.add_insecure_port('127.0.0.1:0')}, {os.environ['GATEWAY']}")
+        routeless.start()
+        self.addCleanup(routeless.stop, None)
+        command("topic", "create", "python-routeless")
+        with mock.patch("random.sample", lambda it, _: it), Producer(both, "python-routeless") as producer:
+            self.assertEqual(producer.send(PAYMENT).result().status, Status.STORED)
+
     def test_silent_gateways_are_not_waited_for_one_by_one(self):
         silent = [socket.create_server(("127.0.0.1", 0)) for _ in range(5)]
         self.addCleanup(lambda: [it.close() for it in silent])

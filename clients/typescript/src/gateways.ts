@@ -23,8 +23,8 @@ const OPTIONS = {
   "grpc-node.flow_control_window": 1 << 21,
 };
 
-/** gRPC reports a connection that breaks under a stream in any of the last three ways. */
-const RETRIABLE = ["UNAVAILABLE", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN"];
+/** gRPC reports a proxy's 404 as UNIMPLEMENTED, and a connection that breaks in any of the last three ways. */
+const RETRIABLE = ["UNAVAILABLE", "UNIMPLEMENTED", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN"];
 
 /** One gateway may have an old copy of the rules, so these are believed only from several. */
 const DENIALS = ["UNAUTHENTICATED", "PERMISSION_DENIED"];

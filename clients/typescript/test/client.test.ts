@@ -400,6 +400,17 @@ test("one gateway's denial is not believed", async (context) => {
   await assert.rejects(sent, { code: "DEADLINE_EXCEEDED" });
 });
 
+test("a proxy with no route ends no client", async (context) => {
+  const routeless = createHttp2Server().on("stream", (stream: ServerHttp2Stream) =>
+    stream.respond({ ":status": 404 }, { endStream: true }),
+  );
+  await once(routeless.listen(0, "127.0.0.1").unref(), "listening");
+  context.mock.method(Math, "random", () => 0);
+  const both = new Cluster(`127.0.0.1:${(routeless.address() as AddressInfo).port}, ${GATEWAY}`);
+  await using producer = new Producer(both, newTopic("routeless"));
+  assert.equal((await producer.send(PAYMENT)).status, "stored");
+});
+
 test("silent gateways are not waited for one by one", async (context) => {
   const silent = Array.from({ length: 5 }, () => createServer((it) => it.on("error", () => {}).unref()));
   await Promise.all(silent.map((it) => once(it.listen(0, "127.0.0.1").unref(), "listening")));
