@@ -24,7 +24,7 @@ groups:
         expr: braid_ready == 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "Node {{ $labels.node }} has not joined, or has not caught up."}
+        annotations: {summary: "Node {{ $labels.node }} has not joined, has not caught up, or has a full, hung or damaged disk."}
 
       - alert: BraidConnectionsExhausted
         expr: increase(braid_over_limit_connections_total[2m]) > 0

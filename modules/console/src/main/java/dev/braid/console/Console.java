@@ -10,6 +10,7 @@ import dev.braid.console.http.Site;
 import dev.braid.console.metrics.Metrics;
 import dev.braid.console.metrics.Vitals;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,13 +48,19 @@ public final class Console implements Site {
 
   @Override
   public Response answer(Request request) {
-    if (!request.isGet()) {
+    if (request.isProbe()) {
+      return probe(request);
+    } else if (!request.isGet()) {
       return Response.text(405, "only GET is served");
     } else if (request.isRebound()) {
       return Response.text(403, "this port is on loopback: call it localhost or 127.0.0.1");
     }
     try {
-      return route(request);
+      return ifAllowed(
+          request,
+          "observe the whole cluster",
+          node.mayObserve(callerOf(request)),
+          () -> observe(request));
     } catch (IllegalArgumentException e) {
       return Response.text(400, e.getMessage());
     } catch (BraidException e) {
@@ -64,17 +71,10 @@ public final class Console implements Site {
     }
   }
 
-  private Response route(Request request) {
-    return switch (request.path()) {
-      case "/health" -> readiness.run().map(_ -> Response.text(200, "alive")).orElse(STUCK);
-      case "/ready" -> readiness.run().map(Console::ready).orElse(STUCK);
-      default ->
-          ifAllowed(
-              request,
-              "observe the whole cluster",
-              node.mayObserve(callerOf(request)),
-              () -> observe(request));
-    };
+  private Response probe(Request request) {
+    Function<Boolean, Response> answer =
+        request.path().startsWith("/ready") ? Console::ready : _ -> Response.text(200, "alive");
+    return readiness.run().map(answer).orElse(STUCK);
   }
 
   private Response observe(Request request) {

@@ -130,7 +130,7 @@ final class HttpPort implements Node, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> isReady() {
-    return CompletableFuture.supplyAsync(broker::isReady, loop);
+    return CompletableFuture.supplyAsync(broker::isDependable, loop);
   }
 
   @Override
@@ -138,7 +138,7 @@ final class HttpPort implements Node, AutoCloseable {
     return CompletableFuture.supplyAsync(this::askForReport, loop)
         .thenCompose(it -> it)
         .thenApplyAsync(
-            it -> new Vitals(broker.isReady(), broker.view(), it, broker.quotas()), loop);
+            it -> new Vitals(broker.isDependable(), broker.view(), it, broker.quotas()), loop);
   }
 
   private CompletableFuture<NodeReport> askForReport() {

@@ -118,6 +118,21 @@ class PortTest {
   }
 
   @Test
+  void aProbeIsAnsweredAsBalancersSendIt() {
+    cluster = LocalCluster.found(folder, 1, Launch.DEFAULT);
+    until(() -> assertThat(get("/ready")).startsWith("HTTP/1.1 200"));
+    for (String probe : List.of("/health", "/health/", "/health?from=balancer")) {
+      assertThat(ask("GET " + probe, "10.0.0.7:8400"))
+          .startsWith("HTTP/1.1 200")
+          .endsWith("alive\n");
+      assertThat(ask("HEAD " + probe, "braid")).startsWith("HTTP/1.1 200").endsWith("\r\n\r\n");
+      assertThat(exchange("OPTIONS " + probe + " HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
+    }
+    assertThat(ask("POST /health", "localhost")).startsWith("HTTP/1.1 405");
+    assertThat(ask("GET /health/../api/cluster", "evil.example")).startsWith("HTTP/1.1 403");
+  }
+
+  @Test
   void whatIsNotMeantToBeServedIsRefused() throws IOException {
     cluster = LocalCluster.found(folder, 1, Launch.DEFAULT);
     until(() -> assertThat(get("/")).contains("<title>Braid"));
@@ -201,8 +216,11 @@ class PortTest {
   }
 
   private String ask(String line, String host) {
+    return exchange(line + " HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n");
+  }
+
+  private String exchange(String request) {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port())) {
-      String request = line + " HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     } catch (IOException e) {

@@ -101,8 +101,12 @@ final class DiskProbe {
     return waitedNanos < HUNG_NANOS || node.isDiskFull() ? 0 : waitedNanos;
   }
 
+  boolean isLate() {
+    return waitedNanos >= LATE_NANOS;
+  }
+
   Stream<NodeReport.Notice> notices() {
-    boolean isProblem = waitedNanos >= LATE_NANOS;
+    boolean isProblem = isLate();
     return (isProblem || missedADeadline) && !node.isDiskFull()
         ? Stream.of(NodeReport.Notice.ofLateSync(node.id(), isProblem))
         : Stream.empty();

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLSession;
 
@@ -12,6 +13,10 @@ import javax.net.ssl.SSLSession;
 public final class Request {
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
+
+  private static final Pattern PROBE = Pattern.compile("/(health|ready)/?");
+  private static final Set<HttpMethod> PROBING =
+      Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS);
 
   private final HttpRequest head;
   private final QueryStringDecoder target;
@@ -27,6 +32,11 @@ public final class Request {
 
   public boolean isGet() {
     return head.method().equals(HttpMethod.GET);
+  }
+
+  /** Balancers ask by any of three methods, under any host's name or none. */
+  public boolean isProbe() {
+    return PROBING.contains(head.method()) && PROBE.matcher(target.rawPath()).matches();
   }
 
   public String path() {

@@ -81,7 +81,11 @@ final class Gauges {
 
   private void node() {
     Tags node = Tags.of("node", Integer.toString(report.node()));
-    gauge("ready", node, ready ? 1 : 0, "1 if the node has joined and caught up.");
+    gauge(
+        "ready",
+        node,
+        ready ? 1 : 0,
+        "1 if the node has joined, has caught up, and has a sound disk.");
     gauge("disk.free.bytes", Tags.empty(), report.freeDiskBytes(), "Free space under the data.");
     gauge(
         "disk.reserved.bytes",
