@@ -1,5 +1,7 @@
 package dev.braid.view;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Seal;
@@ -19,9 +21,16 @@ import java.util.stream.Collectors;
 
 /** A topic's lineage. As text it is a tree, with a merged lane under the last of its parents. */
 public record LaneTree(List<LaneRow> lanes, List<SealRow> seals) {
+  private static final int SHOWN_KEY_LENGTH = 64;
+
   /** One seal. */
   public record SealRow(
-      Seal.Kind kind, List<Long> parents, List<Long> children, String reason, String time) {}
+      Seal.Kind kind,
+      List<Long> parents,
+      List<Long> children,
+      List<String> keys,
+      String reason,
+      String time) {}
 
   /** A line of the tree, and what the lines below it begin with. */
   private record Line(LaneRow lane, String branch, String stem) {
@@ -49,6 +58,7 @@ public record LaneTree(List<LaneRow> lanes, List<SealRow> seals) {
                         seal.kind(),
                         seal.parents(),
                         seal.children().stream().map(LaneInfo::id).toList(),
+                        now.keysOf(seal),
                         seal.reason(),
                         Instant.ofEpochSecond(Era.timeOfDay(seal.timeMillis()) / 1_000).toString()))
             .toList());
@@ -118,6 +128,13 @@ public record LaneTree(List<LaneRow> lanes, List<SealRow> seals) {
           case MOVE -> "moved";
           case MERGE -> "merged into " + seal.children.getFirst();
         };
-    return what + " at " + seal.time + ": " + seal.reason;
+    return what + " at " + seal.time + ": " + explain(seal.keys, seal.reason);
+  }
+
+  /** A seal's reason, after the keys that it was for. */
+  static String explain(List<String> keys, String reason) {
+    return keys.stream()
+        .map(key -> "key '" + Printable.of(key.getBytes(UTF_8), SHOWN_KEY_LENGTH) + "', ")
+        .collect(Collectors.joining("", "", reason));
   }
 }

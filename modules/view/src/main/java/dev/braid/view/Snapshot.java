@@ -17,6 +17,7 @@ import dev.braid.protocol.model.NodeReport.OfReplica;
 import dev.braid.protocol.model.NodeReport.Role;
 import dev.braid.protocol.model.NodeStatus;
 import dev.braid.protocol.model.ReplicaId;
+import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Problem;
 import java.time.Duration;
@@ -293,6 +294,14 @@ public final class Snapshot {
                 .map(OfLane::lane)
                 .sorted())
         .distinct()
+        .toList();
+  }
+
+  /** The keys that a seal split off or cut, as far as its leader's report says. */
+  List<String> keysOf(Seal seal) {
+    return activity(seal.parents().getFirst()).filter(OfLane::sealed).stream()
+        .flatMap(it -> it.hotKeys().stream())
+        .map(NodeReport.HotKey::key)
         .toList();
   }
 

@@ -38,7 +38,7 @@ public record Timeline(List<Life> lanes, List<Ending> seals) {
     List<Ending> seals =
         now.view.seals().stream()
             .filter(seal -> seal.parents().stream().anyMatch(ids::contains))
-            .map(Timeline::ending)
+            .map(seal -> ending(now, seal))
             .toList();
     Map<Long, Long> born = new HashMap<>();
     Map<Long, Long> sealed = new HashMap<>();
@@ -70,9 +70,13 @@ public record Timeline(List<Life> lanes, List<Ending> seals) {
     return Optional.of(Position.keyRange(range.start())).filter(key -> range.end() <= key.end());
   }
 
-  private static Ending ending(Seal seal) {
+  private static Ending ending(Snapshot now, Seal seal) {
     List<Long> children = seal.children().stream().map(LaneInfo::id).toList();
     return new Ending(
-        seal.kind(), seal.parents(), children, seal.reason(), Era.timeOfDay(seal.timeMillis()));
+        seal.kind(),
+        seal.parents(),
+        children,
+        LaneTree.explain(now.keysOf(seal), seal.reason()),
+        Era.timeOfDay(seal.timeMillis()));
   }
 }

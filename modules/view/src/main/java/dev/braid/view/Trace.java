@@ -10,7 +10,10 @@ import dev.braid.protocol.model.Page;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * One sub-key's latest messages, in order, through every lane that has owned its position.
@@ -23,7 +26,11 @@ public record Trace(List<Long> lanes, List<Step> messages, boolean complete, lon
   private static final int MOST_MESSAGES = 200;
   private static final int PREVIEW_LENGTH = 120;
 
-  /** One message, with the start of its value and of each header. See {@link Printable}. */
+  /**
+   * One message, with the start of its value and of each header. See {@link Printable}.
+   *
+   * @param states by group
+   */
   public record Step(
       String id,
       long lane,
@@ -31,14 +38,21 @@ public record Trace(List<Long> lanes, List<Step> messages, boolean complete, lon
       long timeMillis,
       int bytes,
       String preview,
-      List<Header> headers) {}
+      List<Header> headers,
+      Map<String, GroupProgress.State> states) {}
 
   public record Header(String name, String preview) {}
 
   public static Trace of(Admin admin, String topic, Query query, Duration limit) {
     long deadline = System.nanoTime() + limit.toNanos();
     LiveLanes live = new LiveLanes(admin, topic, query);
-    Search search = new Search(live, query, deadline);
+    Snapshot now = Snapshot.take(admin);
+    BooleanSupplier hasTime = () -> System.nanoTime() - deadline <= 0;
+    Map<String, GroupProgress> groups = new TreeMap<>();
+    now.groupsOf(live.topic())
+        .forEach(
+            it -> groups.put(it.name(), new GroupProgress(admin, now, live.topic(), it, hasTime)));
+    Search search = new Search(live, query, hasTime, groups);
     List<LiveLanes.Located> lanes = live.parentsFirst();
     boolean complete = lanes.reversed().stream().allMatch(search::backThrough);
     long uncopied = Math.max(live.copies().uncopiedMillis(), live.copies().undatedMillis());
@@ -57,13 +71,16 @@ public record Trace(List<Long> lanes, List<Step> messages, boolean complete, lon
     final ArrayDeque<Step> found = new ArrayDeque<>();
     private final LiveLanes live;
     private final Query query;
-    private final long deadline;
+    private final BooleanSupplier hasTime;
+    private final Map<String, GroupProgress> groups;
     private boolean overflowed;
 
-    Search(LiveLanes live, Query query, long deadline) {
+    Search(
+        LiveLanes live, Query query, BooleanSupplier hasTime, Map<String, GroupProgress> groups) {
       this.live = live;
       this.query = query;
-      this.deadline = deadline;
+      this.hasTime = hasTime;
+      this.groups = groups;
     }
 
     /** Whether it got to the lane's start. */
@@ -94,14 +111,11 @@ public record Trace(List<Long> lanes, List<Step> messages, boolean complete, lon
       ArrayDeque<Step> steps = new ArrayDeque<>();
       for (long offset = from; offset < to; ) {
         Optional<Page> page =
-            System.nanoTime() - deadline > 0 ? Optional.empty() : live.search(lane, offset, to);
+            hasTime.getAsBoolean() ? live.search(lane, offset, to) : Optional.empty();
         if (page.isEmpty()) {
           return Optional.empty();
         }
-        page.get().deliveries().stream()
-            .filter(query::matches)
-            .map(Search::step)
-            .forEach(steps::add);
+        page.get().deliveries().stream().filter(query::matches).map(this::step).forEach(steps::add);
         while (steps.size() > MOST_MESSAGES + 1) {
           steps.removeFirst();
         }
@@ -110,7 +124,9 @@ public record Trace(List<Long> lanes, List<Step> messages, boolean complete, lon
       return Optional.of(steps);
     }
 
-    private static Step step(Delivery delivery) {
+    private Step step(Delivery delivery) {
+      Map<String, GroupProgress.State> states = new TreeMap<>();
+      groups.forEach((name, progress) -> states.put(name, progress.of(delivery)));
       byte[] value = delivery.message().value();
       return new Step(
           delivery.id().toString(),
@@ -125,7 +141,8 @@ public record Trace(List<Long> lanes, List<Step> messages, boolean complete, lon
                       new Header(
                           Printable.of(it.getKey().getBytes(UTF_8), PREVIEW_LENGTH),
                           Printable.of(it.getValue(), PREVIEW_LENGTH)))
-              .toList());
+              .toList(),
+          states);
     }
   }
 }

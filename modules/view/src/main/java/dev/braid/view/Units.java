@@ -90,7 +90,7 @@ public final class Units {
     return String.format(Locale.ROOT, "%,.1f s", seconds);
   }
 
-  static String word(Enum<?> constant) {
+  public static String word(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
 import dev.braid.client.WorkerOptions;
+import dev.braid.history.Query;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.PoisonMessageException;
@@ -12,12 +13,15 @@ import dev.braid.server.local.LocalNode;
 import dev.braid.view.GroupLag;
 import dev.braid.view.ParkedRow;
 import dev.braid.view.Snapshot;
+import dev.braid.view.Trace;
+import dev.braid.view.Units;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,7 @@ class PoisonIT {
             assertThat(ofEveryNode(this::metrics))
                 .containsPattern(
                     "braid_group_stuck_seconds.*NumberFormatException.*key=\"shop\",offset=\"1\",sub_key=\"skipped\""));
+    awaitStates("skipped", "handled", "stuck", "waiting");
     assertThat(refusal("group dead-letter pay ledger " + id)).contains("no dead-letter topic");
     assertThat(refusal("group skip pay ledger 1-1")).contains("is not stuck on 1-1");
     braid("group skip pay ledger " + id);
@@ -63,6 +68,7 @@ class PoisonIT {
     send("by-hand", "3", "four", "5");
     braid("group dead-letter pay ledger " + awaitStuck());
     awaitParked("by-hand", 2);
+    awaitStates("by-hand", "handled", "parked", "parked");
     braid("group release pay ledger shop by-hand --discard 1");
     awaitBooked("by-hand", "3", "5");
 
@@ -87,12 +93,14 @@ class PoisonIT {
     cluster.processes.start();
     cluster.awaitHealthy();
     awaitParked("parked", 3);
+    awaitStates("parked", "handled", "parked", "parked", "parked");
 
     fixed = true;
     braid("group release pay ledger shop parked");
     send("parked", "10");
     awaitBooked("parked", "6", "seven", "8", "9", "10");
     Wait.until(() -> assertThat(ledger().parked()).isEmpty());
+    awaitStates("parked", "handled", "handled", "handled", "handled", "handled");
     assertThat(booked)
         .extracting(it -> it.id().producer())
         .containsOnly(booked.getFirst().id().producer());
@@ -111,8 +119,23 @@ class PoisonIT {
 
     braid("group pass pay ledger");
     awaitBooked("behind", "13");
+    awaitStates("passed", "stuck", "waiting");
     fixed = true;
     awaitBooked("passed", "eleven", "12");
+  }
+
+  /** As the command and the console's trace give them. */
+  private void awaitStates(String order, String... states) {
+    var query = new Query(Optional.of("shop"), Optional.of(order), 0, Long.MAX_VALUE);
+    Wait.until(
+        () ->
+            assertThat(Trace.of(cluster.admin, "pay", query, Wait.LIMIT).messages())
+                .extracting(it -> Units.word(it.states().get("ledger")))
+                .containsExactly(states));
+    assertThat(braid("read pay --group ledger --key shop --sub-key " + order).lines())
+        .filteredOn(line -> line.contains("\t"))
+        .extracting(line -> line.substring(0, line.indexOf('\t')))
+        .containsExactly(states);
   }
 
   private void book(List<Delivery> batch) {

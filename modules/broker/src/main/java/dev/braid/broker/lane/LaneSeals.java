@@ -66,6 +66,7 @@ final class LaneSeals {
     List<Command.Child> children = command.children().stream().map(this::numbered).toList();
     Seal seal = command.toSeal(parents, children, lanes.clock().timeMillis());
     end(parents, seal);
+    parents.forEach(parent -> parent.splitKeys = command.keys());
     List<LaneInfo> frozen = command.frozen().stream().flatMap(it -> it.lanes().stream()).toList();
     openChildren(inLog(children, lanes.log()), birth, frozen);
     Optional<Seal> ofFrozen = Optional.of(seal).filter(_ -> !command.frozen().isEmpty());

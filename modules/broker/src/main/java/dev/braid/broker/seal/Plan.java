@@ -48,6 +48,11 @@ record Plan(
     return new Range(pieces.getFirst().range().start(), pieces.getLast().range().end());
   }
 
+  boolean hasAPieceWithin(Range range) {
+    return pieces.stream()
+        .anyMatch(it -> range.start() <= it.range.start() && it.range.end() <= range.end());
+  }
+
   private Stream<LaneInfo> allParents() {
     return Stream.concat(parents.stream().map(Lane::info), remoteParents.stream())
         .sorted(Comparator.comparingLong(lane -> lane.range().start()));

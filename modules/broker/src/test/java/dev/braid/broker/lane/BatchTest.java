@@ -92,6 +92,6 @@ class BatchTest {
 
   private static Command sealOf(int bytes) {
     return new Command.SealLanes(
-        Seal.Kind.SPLIT, List.of(), List.of(), List.of(), List.of(), "x".repeat(bytes));
+        Seal.Kind.SPLIT, List.of(), List.of(), List.of(), List.of(), "x".repeat(bytes), List.of());
   }
 }

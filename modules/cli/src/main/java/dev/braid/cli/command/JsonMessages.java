@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -30,13 +31,29 @@ final class JsonMessages {
   private static final JsonPointer VALUE = JsonPointer.compile("/value");
   private static final JsonPointer HEADERS = JsonPointer.compile("/headers");
   private static final Set<String> FIELDS =
-      Set.of("key", "sub_key", "headers", "value", "id", "lane", "offset", "time", "log_time");
+      Set.of(
+          "key",
+          "sub_key",
+          "headers",
+          "value",
+          "id",
+          "lane",
+          "offset",
+          "time",
+          "log_time",
+          "state");
 
   private JsonMessages() {}
 
   static byte[] write(Delivery delivery) {
+    return write(delivery, Optional.empty());
+  }
+
+  /** With what a group has done with it. */
+  static byte[] write(Delivery delivery, Optional<String> state) {
     Message message = delivery.message();
     ObjectNode line = Json.MAPPER.createObjectNode();
+    state.ifPresent(it -> line.put("state", it));
     line.put("id", delivery.id().toString());
     line.put("lane", delivery.lane()).put("offset", delivery.offset());
     line.put("time", Instant.ofEpochMilli(delivery.timeMillis()).toString());

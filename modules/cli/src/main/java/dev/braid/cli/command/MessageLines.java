@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.StringJoiner;
 
 /** Whole messages on standard output, one a line. */
@@ -28,17 +29,24 @@ final class MessageLines {
   }
 
   void write(Delivery delivery) {
+    write(delivery, Optional.empty());
+  }
+
+  /** With what a group has done with it. */
+  void write(Delivery delivery, Optional<String> state) {
     try {
-      out.writeLine(json ? JsonMessages.write(delivery) : text(delivery).getBytes(UTF_8));
+      out.writeLine(
+          json ? JsonMessages.write(delivery, state) : text(delivery, state).getBytes(UTF_8));
       count++;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static String text(Delivery delivery) {
+  private static String text(Delivery delivery, Optional<String> state) {
     Message message = delivery.message();
     var line = new StringJoiner("\t");
+    state.ifPresent(line::add);
     line.add(TIME.format(Instant.ofEpochMilli(delivery.timeMillis())))
         .add(delivery.id().toString());
     line.add(printable(message.key())).add(printable(message.subKey()));

@@ -16,6 +16,8 @@ import dev.braid.history.Receiver;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.port.Clock;
+import dev.braid.view.GroupProgress;
+import dev.braid.view.Snapshot;
 import dev.braid.view.Units;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -77,6 +79,12 @@ final class ReadCommand implements Callable<Integer>, Receiver {
       description = "Only what is earlier than this. Default: end")
   String to = "end";
 
+  @Option(
+      names = "--group",
+      paramLabel = "GROUP",
+      description = "Says whether this group has each message handled, waiting, stuck or parked.")
+  Optional<String> group = Optional.empty();
+
   @Option(names = "--count", paramLabel = "N", description = "Stops after this many messages.")
   long count = Long.MAX_VALUE;
 
@@ -103,6 +111,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   /** The bookmark as it was before this run's first line. */
   private Bookmark.Image start;
 
+  private Optional<GroupProgress> progress = Optional.empty();
   private StandardOutput out;
   private MessageLines lines;
   private CompletableFuture<Void> stop;
@@ -119,6 +128,8 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   public Integer call() throws IOException {
     if (count < 1) {
       throw new IllegalArgumentException("--count must be 1 or more");
+    } else if (offline && group.isPresent()) {
+      throw new IllegalArgumentException("--group asks the cluster, so it cannot be --offline");
     }
     long now = System.currentTimeMillis();
     beganMillis = now;
@@ -178,6 +189,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     return cluster.ask(
         admin -> {
           LiveLanes lanes = new LiveLanes(admin, topic, bookmark.query());
+          progress = group.map(name -> progressOf(admin, name));
           reachedMillis = lanes.timeMillis().orElse(beganMillis);
           noteCopies(lanes.copies()::copiedMillis);
           bookmark.noteUncopied(lanes);
@@ -185,6 +197,14 @@ final class ReadCommand implements Callable<Integer>, Receiver {
               ? store.use(topic, archive -> readBoth(admin, lanes, archive))
               : LiveReader.read(lanes, bookmark, this);
         });
+  }
+
+  private GroupProgress progressOf(Admin admin, String name) {
+    Snapshot now =
+        Snapshot.awaitWhole(
+            () -> Snapshot.takeWithReports(admin), it -> !it.isPartial(it.topics(topic)));
+    return new GroupProgress(
+        admin, now, now.topic(topic), now.group(topic, name), () -> !stop.isDone());
   }
 
   private boolean readOffline(Archive archive) {
@@ -266,7 +286,7 @@ final class ReadCommand implements Callable<Integer>, Receiver {
     if (lines.count() == 0 && !hasGap) {
       start = bookmark.image();
     }
-    lines.write(delivery);
+    lines.write(delivery, progress.map(it -> Units.word(it.of(delivery))));
   }
 
   @Override

@@ -74,13 +74,17 @@ export function showLags(groups) {
   byId("lags").replaceChildren(table(groups, columns, "No group reads this topic."));
 }
 
+const STATE_STYLES = { HANDLED: "dim", STUCK: "bad", PARKED: "warn" };
+
 export function showTrace({ lanes, messages, complete, dropped_millis: dropped }) {
+  const state = (name) => span(STATE_STYLES[name] ?? "", name.toLowerCase());
   const headers = (message) => message.headers.map(({ name, preview }) => element("div", "dim", `${name}: ${preview}`));
   const saved = (millis) => Object.assign(span("", text.exactClock(millis)), { title: new Date(millis).toISOString() });
   const columns = [
     ["Saved", (message) => saved(message.time_millis), "dim"],
     ["Lane", (message) => message.lane, "number"],
     ["Offset", (message) => text.count(message.offset), "number"],
+    ...Object.keys(messages[0]?.states ?? {}).map((group) => [group, (message) => state(message.states[group])]),
     ["Value and headers", (message) => span("", element("code", "", message.preview), ...headers(message)), "wide"],
   ];
   byId("trace").replaceChildren(

@@ -153,6 +153,7 @@ public record NodeReport(
    * One lane.
    *
    * @param heat its load as a share of what its broker or its slowest live group's worker can take
+   * @param hotKeys in a sealed lane, those that its seal split off or cut, with no rate
    */
   public record OfLane(
       long lane,
