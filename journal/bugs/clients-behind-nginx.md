@@ -22,4 +22,4 @@ A wrong route is now treated as a closed port is: the client warns, and sends fa
 
 ## Test
 
-One in each client's suite, and [its script](../../testing/repro/reports/clients-behind-nginx.sh).
+One for each client in `clients/test`, and [its script](../../testing/repro/reports/clients-behind-nginx.sh).
