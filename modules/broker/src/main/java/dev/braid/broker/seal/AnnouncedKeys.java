@@ -2,6 +2,7 @@ package dev.braid.broker.seal;
 
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.model.Announcement;
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicInfo;
 import java.util.List;
@@ -23,9 +24,11 @@ record AnnouncedKeys(LeaderContext context) {
     return on(lane).filter(it -> !it.isMetBy(lane.range())).findFirst();
   }
 
+  /** By the cluster's clock, as at the controller. The log's own may be days or an era ahead. */
   private Stream<Announcement> on(LaneInfo lane) {
+    long nowMillis = Era.timeOfDay(context.node().clock().logMillis());
     return context.metadata().topic(lane.topic()).map(TopicInfo::announcements).stream()
         .flatMap(List::stream)
-        .filter(it -> it.holds(lane.range(), context.logMillis()));
+        .filter(it -> it.holds(lane.range(), nowMillis));
   }
 }

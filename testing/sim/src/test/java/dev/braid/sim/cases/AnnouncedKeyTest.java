@@ -9,6 +9,7 @@ import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,23 @@ class AnnouncedKeyTest {
     shop.run(40);
 
     assertThat(keys).allSatisfy(key -> assertThat(shop.lanesOf(key)).hasSize(5));
+    shop.close();
+  }
+
+  /** A log's time is then a day ahead, or in its next era. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  void itHoldsOnceClocksThatWereAheadAreRight(int days) {
+    open(1);
+    for (long skewMillis : List.of(Duration.ofDays(days).toMillis(), 0L)) {
+      shop.cluster.nodes().forEach(node -> node.machine().skewWallClock(skewMillis));
+      shop.run(skewMillis == 0 && days > 30 ? 140 : 10);
+    }
+    assertThat(announce(KEY, 4, 30)).isEqualTo(new Result.Done());
+    shop.run(25);
+    assertThat(shop.lanesOf(KEY)).hasSize(4);
+    shop.run(30);
+    assertThat(shop.hasItsStartingRanges()).isTrue();
     shop.close();
   }
 
