@@ -82,7 +82,7 @@ class TestClass:
             # A script's own namespace may give one of its JVMs this one's ID, which names a file in /tmp.
             "-XX:+PerfDisableSharedMem",
             *(flag for flag in flags if not (SLOW in self.source and flag.startswith("-Xmx"))),
-            f"-Drelease={ROOT}/modules/cli/target/braid-{version}.tar.gz",
+            *(f"-D{name}={ROOT}/modules/cli/target/braid-{version}.tar.gz" for name in ("release", "braid.release")),
             *("-cp", f"{self.module}/target/test-classes:{self.module}/target/classes:{self.classpath.read_text()}"),
         ]
 

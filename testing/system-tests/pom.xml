@@ -10,6 +10,7 @@
     <dependency><groupId>dev.braid</groupId><artifactId>braid-examples</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-known-bugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-grpc</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>dev.braid</groupId><artifactId>braid-junit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>io.opentelemetry</groupId><artifactId>opentelemetry-sdk-testing</artifactId><version>${opentelemetry.version}</version><scope>test</scope></dependency>
     <!-- So that its jar is built first, and is not on this class path. -->
     <dependency><groupId>dev.braid</groupId><artifactId>braid-client-shaded</artifactId><version>${project.version}</version><type>pom</type><scope>test</scope></dependency>
@@ -25,6 +26,7 @@
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
             <release>${project.basedir}/../../modules/cli/target/braid-${project.version}.tar.gz</release>
+            <braid.release>${project.basedir}/../../modules/cli/target/braid-${project.version}.tar.gz</braid.release>
           </systemPropertyVariables>
         </configuration>
         <executions><execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution></executions>

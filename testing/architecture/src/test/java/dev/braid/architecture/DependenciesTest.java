@@ -46,6 +46,7 @@ class DependenciesTest {
           protocol,  ''
           net,       protocol
           client,    protocol net
+          junit,     ''
           log,       protocol
           broker,    protocol log
           history,   protocol client

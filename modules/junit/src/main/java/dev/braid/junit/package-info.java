@@ -1,0 +1,2 @@
+/** A real node for an application's own tests. */
+package dev.braid.junit;
