@@ -21,7 +21,7 @@ final class Callbacks {
     dropInterrupt();
   }
 
-  private static void dropInterrupt() {
+  static void dropInterrupt() {
     if (Thread.currentThread().isInterrupted() && ClientThreads.isCurrentThread()) {
       Thread.interrupted();
     }

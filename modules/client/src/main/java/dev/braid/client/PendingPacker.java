@@ -7,10 +7,14 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps nothing of a {@link PendingSend} on the heap but its future. It holds its room meanwhile,
- * and counts as unanswered. The core unpacks it before it fails any send of its sub-key.
+ * Keeps no object of a {@link PendingSend} but its future, or the listener that it shares with
+ * others. It holds its room meanwhile, and counts as unanswered. The core unpacks it before it
+ * fails any send of its sub-key.
  */
 final class PendingPacker implements Packer {
+  private static final byte AWAITED = 0;
+  private static final byte LISTENED = 1;
+
   private final BufferedProducer producer;
   private final UnansweredSends unanswered;
 
@@ -29,6 +33,11 @@ final class PendingPacker implements Packer {
   public Object pack(Send send, ByteBuffer state) {
     PendingSend pending = (PendingSend) send;
     state.putLong(pending.counter).putLong(pending.id().fingerprint()).putLong(pending.admission);
+    if (pending.future instanceof ListenedAnswer answer) {
+      state.put(LISTENED).putLong(answer.tag);
+      return answer.listener;
+    }
+    state.put(AWAITED);
     return pending.future;
   }
 
@@ -44,8 +53,11 @@ final class PendingPacker implements Packer {
   public Send unpack(byte[] record, Object kept, ByteBuffer state) {
     MessageId id = new MessageId(producer.id(), state.getLong(), state.getLong());
     PendingSend pending = new PendingSend(producer, id, record);
-    pending.future = (CompletableFuture<MessageId>) kept;
     pending.admission = state.getLong();
+    pending.future =
+        state.get() == LISTENED
+            ? new ListenedAnswer((SendListener) kept, state.getLong())
+            : (CompletableFuture<MessageId>) kept;
     pending.isAccepted = true;
     pending.isInCore = true;
     synchronized (producer) {

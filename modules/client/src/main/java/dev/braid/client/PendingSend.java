@@ -95,8 +95,18 @@ final class PendingSend extends Send implements Runnable {
     if (!isRetriable()) {
       producer.onStuck(this, reason);
     }
-    Callbacks.fail(
-        future, new SendException(id(), outcome(), reason, isRetriable() ? retry() : null));
+    answer(new SendException(id(), outcome(), reason, isRetriable() ? retry() : null));
+  }
+
+  /** On the loop, and without the lock. A null failure means that it is saved. */
+  void answer(SendException failure) {
+    if (future instanceof ListenedAnswer listened) {
+      listened.give(id(), failure == null ? null : message(), failure);
+    } else if (failure == null) {
+      Callbacks.complete(future, id());
+    } else {
+      Callbacks.fail(future, failure);
+    }
   }
 
   @Override

@@ -86,6 +86,33 @@ public interface Producer extends AutoCloseable {
   CompletableFuture<MessageId> send(Message message);
 
   /**
+   * The same, but its outcome goes to a listener, with a tag of your choice, such as a row's number
+   * or an index into your own arrays. Use it where a sale may outrun the cluster: such a send waits
+   * as bytes alone, where futures and their callbacks would lengthen every garbage collection.
+   *
+   * <p>The listener hears once of each attempt that does not throw: this one, and any {@link
+   * #resend}. It is there from the start, so a retry needs no {@code synchronized}.
+   *
+   * <p>The default is for stand-ins in tests. It tells the listener only of the first attempt.
+   *
+   * @throws SendException as {@link #send(Message)} does, with its other exceptions
+   */
+  default void send(Message message, SendListener listener, long tag) {
+    var unused =
+        send(message)
+            .whenComplete(
+                (id, failure) -> {
+                  if (failure == null) {
+                    listener.onSaved(tag, id);
+                  } else {
+                    Throwable cause =
+                        failure instanceof SendException ? failure : failure.getCause();
+                    listener.onFailed(tag, message, (SendException) cause);
+                  }
+                });
+  }
+
+  /**
    * Tries a failed send again, with a new deadline. The message keeps its ID and is stored once,
    * even after an {@linkplain SendException.Outcome#UNKNOWN unknown} outcome. If its lane has been
    * out of reach for so long that it cannot tell whether it has the message, the resend fails as

@@ -35,6 +35,7 @@ class JavaGuidesIT {
             Braid braid = Braid.connect(args[0]);
             $PRODUCER
             new PatientSender(producer).send(Message.of("k", "patient", bytes)).join();
+            new RowSender(producer).send(0, Message.of("k", "listened", bytes));
             $WORKERS
           }
           $README
@@ -80,12 +81,13 @@ class JavaGuidesIT {
     String readme = javaIn("README.md").getFirst().replace("localhost:7400", cluster.seeds());
     String fragments =
         FRAGMENTS
-            .replace("$PRODUCER", producer.get(2))
+            .replace("$PRODUCER", producer.get(3))
             .replace("$WORKERS", worker.get(1) + worker.get(2))
             .replace("$README", readme);
     runUntilItPrints(
         "Fragments",
-        fragments + producer.get(1),
+        fragments + producer.get(1) + producer.get(2),
+        "post listened",
         "post patient",
         "postAll patient",
         "check patient",

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 /** Lets a {@link Backlog} hold its owner's sends as bytes. It is called on the loop. */
 public interface Packer {
   /** The most that {@link #pack} writes. */
-  int STATE_BYTES = 24;
+  int STATE_BYTES = 33;
 
   /** Whether all that the owner needs of the send can be made again. */
   boolean mayPack(Send send);
