@@ -73,8 +73,8 @@ final class KafkaClients implements Clients {
   }
 
   @Override
-  public Sender sender() {
-    return new KafkaSender();
+  public Sender sender(Receipts receipts) {
+    return new KafkaSender(receipts);
   }
 
   @Override
@@ -85,6 +85,7 @@ final class KafkaClients implements Clients {
   }
 
   private final class KafkaSender implements Sender {
+    private final Receipts receipts;
     private final KafkaProducer<String, byte[]> producer =
         new KafkaProducer<>(
             settings(
@@ -112,6 +113,10 @@ final class KafkaClients implements Clients {
             new StringSerializer(),
             new ByteArraySerializer());
 
+    KafkaSender(Receipts receipts) {
+      this.receipts = receipts;
+    }
+
     @Override
     public void awaitReady() {
       while (true) {
@@ -125,7 +130,7 @@ final class KafkaClients implements Clients {
     }
 
     @Override
-    public void send(String key, String subKey, byte[] payload, Receipt receipt) {
+    public void send(String key, String subKey, byte[] payload, long ticket) {
       int partition =
           KafkaControl.partition(
               salts ? Positions.salted(key, subKey) : Positions.of(key, subKey), partitions);
@@ -135,10 +140,13 @@ final class KafkaClients implements Clients {
                 new ProducerRecord<>(Target.TOPIC, partition, key, payload),
                 (stored, failure) -> {
                   if (failure == null) {
-                    receipt.settle(
-                        Send.Outcome.ACKED, Clients.fingerprint(partition, stored.offset()));
+                    receipts.settle(
+                        ticket,
+                        Send.Outcome.ACKED,
+                        Clients.fingerprint(partition, stored.offset()));
                   } else {
-                    receipt.settle(
+                    receipts.settle(
+                        ticket,
                         failure instanceof BufferExhaustedException
                             ? Send.Outcome.NOT_WRITTEN
                             : Send.Outcome.UNKNOWN,
@@ -146,7 +154,7 @@ final class KafkaClients implements Clients {
                   }
                 });
       } catch (KafkaException | IllegalStateException closed) {
-        receipt.settle(Send.Outcome.NOT_WRITTEN, 0);
+        receipts.settle(ticket, Send.Outcome.NOT_WRITTEN, 0);
       }
     }
 

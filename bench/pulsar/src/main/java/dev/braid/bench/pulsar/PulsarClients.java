@@ -72,8 +72,8 @@ final class PulsarClients implements Clients {
   }
 
   @Override
-  public Sender sender() {
-    return new PulsarSender();
+  public Sender sender(Receipts receipts) {
+    return new PulsarSender(receipts);
   }
 
   @Override
@@ -84,6 +84,7 @@ final class PulsarClients implements Clients {
   }
 
   private final class PulsarSender implements Sender {
+    private final Receipts receipts;
     private final CompletableFuture<Producer<byte[]>> producer =
         client
             .newProducer(Schema.bytes())
@@ -93,13 +94,17 @@ final class PulsarClients implements Clients {
             .sendTimeout(Duration.ofMinutes(2))
             .createAsync();
 
+    PulsarSender(Receipts receipts) {
+      this.receipts = receipts;
+    }
+
     @Override
     public void awaitReady() {
       producer.join();
     }
 
     @Override
-    public void send(String key, String subKey, byte[] payload, Receipt receipt) {
+    public void send(String key, String subKey, byte[] payload, long ticket) {
       long position = salts ? Positions.salted(key, subKey) : Positions.startOf(key);
       var _ =
           producer
@@ -112,12 +117,12 @@ final class PulsarClients implements Clients {
               .whenComplete(
                   (id, failure) -> {
                     if (failure == null) {
-                      receipt.settle(Send.Outcome.ACKED, Place.of(id).fingerprint());
+                      receipts.settle(ticket, Send.Outcome.ACKED, Place.of(id).fingerprint());
                     } else if (failure
                         instanceof PulsarClientException.MemoryBufferIsFullException) {
-                      receipt.settle(Send.Outcome.NOT_WRITTEN, 0);
+                      receipts.settle(ticket, Send.Outcome.NOT_WRITTEN, 0);
                     } else {
-                      receipt.settle(Send.Outcome.UNKNOWN, 0);
+                      receipts.settle(ticket, Send.Outcome.UNKNOWN, 0);
                     }
                   });
     }

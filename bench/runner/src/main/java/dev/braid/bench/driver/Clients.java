@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Makes a target's real producers and workers, through its public client. */
 public interface Clients {
-  Sender sender();
+  Sender sender(Receipts receipts);
 
   /** A worker. Only one made {@code freezable} can be frozen. */
   Reader reader(Workload.Group group, String name, boolean freezable, Sink sink);
@@ -16,8 +16,8 @@ public interface Clients {
     /** Blocks until it has its map. */
     void awaitReady();
 
-    /** Never blocks or throws. The receipt is settled once, on any thread. */
-    void send(String key, String subKey, byte[] payload, Receipt receipt);
+    /** Never blocks or throws. The ticket is settled once, on any thread. */
+    void send(String key, String subKey, byte[] payload, long ticket);
 
     /** Null if the target has no such counts. */
     Routing routing();
@@ -37,9 +37,9 @@ public interface Clients {
     }
   }
 
-  /** Hears how a send ended. */
-  interface Receipt {
-    void settle(Send.Outcome outcome, int id);
+  /** Hears how each of a sender's sends ended. */
+  interface Receipts {
+    void settle(long ticket, Send.Outcome outcome, int id);
   }
 
   /** One member of a group. */

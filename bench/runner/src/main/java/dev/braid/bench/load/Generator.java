@@ -30,12 +30,15 @@ final class Generator implements Role {
   private final LongAdder settled = new LongAdder();
   private final LongAdder acked = new LongAdder();
   private final LongAdder ackedBytes = new LongAdder();
+  private final Tickets tickets = new Tickets();
   private final Schedule.Event first;
   private long serial;
   private long reported;
   private long reportedAt;
   private volatile boolean sending = true;
   private volatile Routing routing;
+  private volatile RunClock clock;
+  private volatile boolean settledTwice;
 
   Generator(Plan plan, int index, Clients clients, HistoryWriter history) {
     this.plan = plan;
@@ -43,7 +46,7 @@ final class Generator implements Role {
     SplittableRandom random =
         new SplittableRandom(plan.workload().seed() * 1_000_003 + index).split();
     serial = index;
-    producers = new ProducerPool(plan, index, clients, random.split());
+    producers = new ProducerPool(plan, index, clients, this::settle, random.split());
     payloads = new Payloads(plan.workload().traffic(), random.split());
     schedule = new Schedule(plan, index, random.split());
     producers.sleepers().forEach(schedule::addFor);
@@ -51,7 +54,8 @@ final class Generator implements Role {
   }
 
   @Override
-  public void start(RunClock clock) {
+  public void start(RunClock started) {
+    clock = started;
     Thread.ofPlatform()
         .name("generator")
         .priority(Thread.MAX_PRIORITY)
@@ -65,14 +69,14 @@ final class Generator implements Role {
                 if (early > 0) {
                   Time.sleep(Math.max(early, LEAST_SLEEP));
                 }
-                send(event, clock);
+                send(event);
               }
               sending = false;
             });
   }
 
   /** Under the lock, so that none begins once a run that was stopped early is finishing. */
-  private synchronized void send(Schedule.Event event, RunClock clock) {
+  private synchronized void send(Schedule.Event event) {
     Member producer = schedule.producerOf(event, producers);
     if (!sending || producer == null || producer.killed) {
       return;
@@ -82,39 +86,33 @@ final class Generator implements Role {
     String subKey = Send.subKey(event.order());
     byte[] payload = payloads.make(event.order(), number, event.at());
     int digest = Payloads.digest(key, subKey, payload);
-    int size = payload.length;
     sent.incrementAndGet();
-    long sentAt = clock.now();
-    producer.sender.send(
-        key,
-        subKey,
-        payload,
-        (outcome, id) -> {
-          boolean inDoubtAtKill = producer.killed && outcome != Send.Outcome.ACKED;
-          history.record(
-              new Send(
-                  event.order(),
-                  number,
-                  event.key(),
-                  producer.id,
-                  event.at(),
-                  sentAt,
-                  clock.now(),
-                  inDoubtAtKill ? Send.Outcome.KILLED : outcome,
-                  id,
-                  digest));
-          if (outcome == Send.Outcome.ACKED) {
-            acked.increment();
-            ackedBytes.add(size);
-          }
-          settled.increment();
-        });
+    long ticket = tickets.issue(event, number, digest, payload.length, clock.now());
+    producer.sender.send(key, subKey, payload, ticket);
     // The victim is whoever has just sent, so that it dies with a write in flight.
     Instruction kill = kills.poll();
     if (kill != null) {
       producers.kill(producer, kill.nanos());
       killed.incrementAndGet();
     }
+  }
+
+  private void settle(Member producer, long ticket, Send.Outcome outcome, int id) {
+    boolean inDoubtAtKill = producer.killed && outcome != Send.Outcome.ACKED;
+    int size = tickets.sizeOf(ticket);
+    Send send =
+        tickets.redeem(
+            ticket, producer.id, clock.now(), inDoubtAtKill ? Send.Outcome.KILLED : outcome, id);
+    if (send == null) {
+      settledTwice = true;
+      return;
+    }
+    history.record(send);
+    if (outcome == Send.Outcome.ACKED) {
+      acked.increment();
+      ackedBytes.add(size);
+    }
+    settled.increment();
   }
 
   @Override
@@ -126,6 +124,10 @@ final class Generator implements Role {
 
   @Override
   public Status status() {
+    if (settledTwice) {
+      // Not where it is found, since a client would catch it.
+      throw new IllegalStateException("a producer has answered one send twice");
+    }
     int more = sending ? 1 : 0;
     long answered = settled.sum();
     long saved = acked.sum();

@@ -3,6 +3,7 @@ package dev.braid.bench.load;
 import dev.braid.bench.driver.Clients;
 import dev.braid.bench.driver.Clients.Routing;
 import dev.braid.bench.driver.Clients.Sender;
+import dev.braid.bench.history.Send;
 import dev.braid.bench.history.Time;
 import dev.braid.bench.workload.Workload;
 import java.util.ArrayDeque;
@@ -22,20 +23,27 @@ final class ProducerPool {
   /** How many producers dial at once, to stay within the brokers' accept queues. */
   private static final int DIALLING = 100;
 
+  /** Hears how every producer's sends end, on any thread. */
+  interface Outcomes {
+    void settle(Member producer, long ticket, Send.Outcome outcome, int id);
+  }
+
   /** A producer. */
   static final class Member {
     final int id;
     final Sender sender;
     volatile boolean killed;
 
-    private Member(int id, Sender sender) {
+    private Member(int id, Clients clients, Outcomes outcomes) {
       this.id = id;
-      this.sender = sender;
+      this.sender =
+          clients.sender((ticket, outcome, saved) -> outcomes.settle(this, ticket, outcome, saved));
     }
   }
 
   private final Plan plan;
   private final Clients clients;
+  private final Outcomes outcomes;
   private final SplittableRandom random;
   private final AtomicInteger nextId;
   private final Deque<Member> awake = new ArrayDeque<>();
@@ -47,9 +55,11 @@ final class ProducerPool {
   private final long wakeAt;
   private long restartAt;
 
-  ProducerPool(Plan plan, int generator, Clients clients, SplittableRandom random) {
+  ProducerPool(
+      Plan plan, int generator, Clients clients, Outcomes outcomes, SplittableRandom random) {
     this.plan = plan;
     this.clients = clients;
+    this.outcomes = outcomes;
     this.random = random;
     Workload.Producers producers = plan.workload().producers();
     nextId = new AtomicInteger(generator);
@@ -74,7 +84,7 @@ final class ProducerPool {
   }
 
   private Member dial() {
-    return new Member(nextId.getAndAdd(plan.generators()), clients.sender());
+    return new Member(nextId.getAndAdd(plan.generators()), clients, outcomes);
   }
 
   /** Tries for as long as it takes, since a workload may have the whole cluster down. */

@@ -16,7 +16,7 @@ class ProducerPoolTest {
   /** A cluster that is down just as the chosen producer connects. */
   private record Flaky(AtomicInteger connected, int failing) implements Clients, Clients.Sender {
     @Override
-    public Sender sender() {
+    public Sender sender(Receipts receipts) {
       return this;
     }
 
@@ -33,7 +33,7 @@ class ProducerPoolTest {
     }
 
     @Override
-    public void send(String key, String subKey, byte[] payload, Receipt receipt) {}
+    public void send(String key, String subKey, byte[] payload, long ticket) {}
 
     @Override
     public Routing routing() {
@@ -57,6 +57,7 @@ class ProducerPoolTest {
             new Plan(workload, "", null, List.of(), 1, 1, 1),
             0,
             new Flaky(new AtomicInteger(), 2),
+            (_, _, _, _) -> {},
             new SplittableRandom(1));
     pool.kill(pool.next(0), 0);
     for (int tries = 0; tries < 300 && pool.next(0) == null; tries++) {
