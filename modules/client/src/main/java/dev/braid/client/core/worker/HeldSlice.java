@@ -98,7 +98,7 @@ final class HeldSlice {
   /** The size of those messages. */
   long failingBytes;
 
-  /** Whether it is in the {@link Scheduler}'s run queue, and its virtual finish time there. */
+  /** Whether it is in the {@link Scheduler}'s run queue, and its place in its rank there. */
   boolean queued;
 
   long pass;
@@ -366,9 +366,9 @@ final class HeldSlice {
   }
 
   /** A page counts as it was sent, and one that fills a gap counts for those behind it. */
-  void add(Page page) {
+  void add(Page page, long now) {
     long before = pages.queuedBytes();
-    pages.add(parked.apply(page));
+    pages.add(parked.apply(page), now);
     unreportedPageBytes += Math.max(page.items().length, pages.queuedBytes() - before);
   }
 

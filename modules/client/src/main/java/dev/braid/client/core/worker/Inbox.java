@@ -302,7 +302,7 @@ public final class Inbox {
     }
     long before = slice.bytes();
     try {
-      slice.add(deliver.page());
+      slice.add(deliver.page(), now);
     } catch (MalformedException damaged) {
       return; // Its leader sends it again.
     }

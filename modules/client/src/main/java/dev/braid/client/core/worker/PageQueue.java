@@ -14,7 +14,9 @@ final class PageQueue {
   /** Pages that may wait for an earlier one. More are dropped, and sent again. */
   private static final int MAX_EARLY_PAGES = 256;
 
-  private final ArrayDeque<Page> pages = new ArrayDeque<>();
+  private record Ready(Page page, long arrivedAt) {}
+
+  private final ArrayDeque<Ready> pages = new ArrayDeque<>();
   private final TreeMap<Long, Page> early = new TreeMap<>();
   private Page.Reader reader;
   private long queuedBytes;
@@ -31,18 +33,18 @@ final class PageQueue {
     this.consumed = offset;
   }
 
-  void add(Page page) {
+  void add(Page page, long now) {
     if (isEarly(page)) {
       if (early.size() < MAX_EARLY_PAGES && early.putIfAbsent(page.from(), page) == null) {
         earlyBytes += page.items().length;
       }
       return;
     }
-    append(page);
+    append(page, now);
     while (!early.isEmpty() && early.firstKey() <= received) {
       Page next = early.pollFirstEntry().getValue();
       earlyBytes -= next.items().length;
-      append(next);
+      append(next, now);
     }
     skipEmptyPages();
   }
@@ -52,19 +54,19 @@ final class PageQueue {
   }
 
   /** A page of another history is dropped. The next report has its leader take the slice back. */
-  private void append(Page page) {
+  private void append(Page page, long now) {
     if (page.to() > received
         && !(held.isPresent() && HistoryStamps.contradict(page.history(), held.get()))) {
       held = HistoryStamps.before(page.history(), page.to());
-      pages.add(page);
+      pages.add(new Ready(page, now));
       queuedBytes += page.items().length;
       received = page.to();
     }
   }
 
   private void skipEmptyPages() {
-    while (!pages.isEmpty() && pages.peek().items().length == 0) {
-      consumed = pages.poll().to();
+    while (!pages.isEmpty() && pages.peek().page.items().length == 0) {
+      consumed = pages.poll().page.to();
     }
   }
 
@@ -72,12 +74,17 @@ final class PageQueue {
     return pages.isEmpty();
   }
 
+  /** When the page of the next message became ready. It must not be empty. */
+  long firstArrivedAt() {
+    return pages.peek().arrivedAt;
+  }
+
   /**
    * Reads the next message into a slice's unfinished ones. Returns null if overlapping pages have
    * repeated it, and throws {@link MalformedException} if it is damaged.
    */
   Pending read(HeldSlice slice, Unfinished unfinished) {
-    reader = reader == null ? new Page.Reader(pages.peek()) : reader;
+    reader = reader == null ? new Page.Reader(pages.peek().page) : reader;
     Page.Item item = reader.nextItem();
     Pending message = null;
     if (item.offset() >= consumed) {
@@ -86,7 +93,7 @@ final class PageQueue {
       consumed = item.offset() + 1; // Last, so that a full heap cannot make progress skip it.
     }
     if (!reader.hasNext()) {
-      Page page = pages.poll();
+      Page page = pages.poll().page;
       reader = null;
       queuedBytes -= page.items().length;
       consumed = page.to();
@@ -99,7 +106,7 @@ final class PageQueue {
   long moveTo(List<Page> taken, long enoughBytes) {
     long bytes = 0;
     while (!pages.isEmpty() && bytes < enoughBytes) {
-      Page page = pages.poll();
+      Page page = pages.poll().page;
       taken.add(page);
       bytes += page.items().length;
       consumed = page.to();
