@@ -95,6 +95,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Slices for workers, lanes for brokers](slices.md)
 - [Large orders](large-orders.md): work that only one call at a time can do
 - [A surge gets what is left](surges.md): a sale that its ledger cannot take waits by itself
+- [A busy ledger](busy-ledgers.md): a sale leaves its lane though no worker is spare, and a worker serves the oldest message first
 - [A producer that puts quiet keys first](quiet-producer.md), and gathers when it is busy: why packing a backlog did not end its pauses
 - [Announcing a sale](announced-sales.md): the topic lists the keys, and its leaders do the seals
 - [Forwarding](forwarding.md): a design, not yet built, in which the input's log commits a handler's outputs

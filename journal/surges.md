@@ -71,6 +71,5 @@ The cores were what was short, so both miss 50 ms. At that size fb4bf858 did not
 
 ## What is left
 
-- A rising key is usual until it takes 0.8 of a worker. A large key on that worker waited 108 ms on one seed. That may also be the miss in small sales, which was not traced.
-- A new leader knows no past. After 3 s it takes a sale that is still going for usual, unless the group is behind in it. Producers and nodes will need more than that.
+- A rising key was usual until it took 0.8 of a worker, and a new leader knew no past. Both have [since been mended](busy-ledgers.md).
 - A lane that its broker splits or sheds over a backlog still holds its lane-mates back.

@@ -1448,3 +1448,7 @@ No second reader has seen these:
 - The simulated crowd takes `--brokers`, and scales its CPU, packets and victim by that. **Second reader:** As strict. With 30 brokers each formula gives its old value, and `Verdict` is unchanged. The new case in `CollapseTest` runs `few-slow-machines` at `--cpu=0.55`, and judges only the longest write and failed sends. So it does not show that the case itself passes.
 - `OpenBugsIT` runs each script in a copy of the checkout. `KafkaRestoreIT`'s restore, `PartitionsIT`'s copiers and a restart in `NamesakesTest` moved into methods. `KafkaFuzzTest` parses each frame for both ports. `CatchUpTest`, `ControllerEntryTest`, `PlacementTest`, `SequencesTest`, `SpareNamesTest` and `HangUpTest` follow changed signatures. **Second reader:** As strict: no assertion or limit changed. The fuzz test is stricter.
 - `OversizedSaleTest`'s case of six producers is marked with [sealed-backlog](bugs/sealed-backlog.md), and the mark accepted 50 to 70 ms. Its own seed went from 52 ms to 74, so the mark now accepts up to 80. Over six seeds the bug became rarer, as its page says. The load, the seed and the assertion are unchanged. **Second reader:** **Weaker, and the system was not fixed.** The limit that decides this case was raised after it failed: 70 to 80 ms failed before, and now passes. So the mark accepts a rise of 22 ms on its own seed, for which no cause is given. The six seeds suggest a gain overall, but no test holds it. Nothing was added to make up for the wider mark; an unmarked case on the seeds that now pass would help.
+
+## A busy ledger
+
+- `FullLedgerTest.besideALargeKeyThatStaysSplit` and `RepeatedSalesTest.aSaleIsNoticedInALaneThatHasOnlyJustOpened` have lost their marks. `andOnMostSeeds`, which wanted 50 ms on three of five seeds, is now `andOnOtherSeeds`, and wants it on all five. Loads, seeds and limits are unchanged.

@@ -1,6 +1,6 @@
 # sale-in-a-new-lane
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a scripted test in the simulator, once other fixes had moved its trace
 
@@ -12,12 +12,12 @@ The test runs ten sales. On a5a6928b one passed 50 ms on six seeds of fourteen.
 
 ## Cause
 
-Not traced.
+Not traced by itself. It went with [sale-rises-on-a-busy-worker](sale-rises-on-a-busy-worker.md), so we infer the same causes.
 
 ## Fix
 
-None has been tried.
+See [a busy ledger](../busy-ledgers.md).
 
 ## Test
 
-`RepeatedSalesTest.aSaleIsNoticedInALaneThatHasOnlyJustOpened`. The result depends on `-Dbraid.seed`, so one pass proves no fix.
+`RepeatedSalesTest.aSaleIsNoticedInALaneThatHasOnlyJustOpened`.

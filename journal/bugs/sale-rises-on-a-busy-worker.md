@@ -1,6 +1,6 @@
 # sale-rises-on-a-busy-worker
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: a scripted test in the simulator, once other changes had moved its trace
 
@@ -13,12 +13,16 @@ On seed 1, only lane-mates were late. They were sent from 26 ms before the seal 
 
 ## Cause
 
-Inferred from that one seed. `FloodDetector` lets a key take 0.8 of a worker before it counts a queue. That worker has other lanes too, so its real queue begins sooner, and is longer than the 20 ms that the detector saw.
+`FloodDetector` let a key take 0.8 of a worker before it counted a queue. That worker has other lanes too, so its real queue began sooner. And the worker served its shortest queues first, so the flooded slice got only what the others left.
 
 ## Fix
 
-None has been tried. The allowance could follow what the lane's worker has to spare, at the risk of splitting large keys for nothing in a busy group.
+A key may take what its worker has to spare, and a worker serves slices that keep up in the order of arrival: see [a busy ledger](../busy-ledgers.md).
+
+## Cost
+
+A key that doubles on a busy worker is split off sooner.
 
 ## Test
 
-`FullLedgerTest.besideALargeKeyThatStaysSplit`. The result depends on `-Dbraid.seed`, so one pass proves no fix.
+`FullLedgerTest.besideALargeKeyThatStaysSplit` and `andOnOtherSeeds`.

@@ -43,16 +43,6 @@ public final class DeliveryManager {
   /** A group that is further behind than this is not keeping up. */
   static final long KEEPING_UP_NANOS = 100 * Clock.MILLISECOND;
 
-  /**
-   * What the slowest live group makes of a lane.
-   *
-   * @param spareWorkers how many of its workers could take more
-   * @param concurrency how many calls at once its cost counts on
-   */
-  public record Readers(long costNanos, int spareWorkers, int concurrency) {
-    public static final Readers NONE = new Readers(0, Integer.MAX_VALUE, 1);
-  }
-
   private final LeaderContext context;
   private final WorkerRegistry registry;
   private final ParentGate gate;
@@ -82,7 +72,7 @@ public final class DeliveryManager {
     this.throttle = new BacklogThrottle(context);
     this.deadLetterTopics = new DeadLetterTopics(context);
     this.balancer = new Balancer(context, meters::messagesPerSecond);
-    this.surges = new SurgeSlices(context, meters.surges());
+    this.surges = new SurgeSlices(context, meters);
     this.rebalancer = new Rebalancer(context, balancer);
     this.leases = new LeaseRenewer(context, balancer, frontier, afterProofOfLead);
   }
@@ -235,6 +225,7 @@ public final class DeliveryManager {
       gate.ask(delivery);
       gate.passIfStuck(delivery);
       surges.review(delivery);
+      surges.setApart(delivery);
       balancer.tend(delivery);
       delivery.lag.tick();
       delivery.chase();
@@ -378,16 +369,23 @@ public final class DeliveryManager {
    * Of the slowest live group; with {@code ifHelped}, only among those that more lanes would help.
    */
   public Readers readersOf(Lane lane, boolean ifHelped) {
-    Readers slowest = Readers.NONE;
-    for (LaneDelivery delivery : deliveriesOf(lane.id())) {
-      GroupMembers members = delivery.members();
-      int spare = delivery.groupLane.spareWorkers();
-      if (members.lastingCostNanos() > slowest.costNanos()
-          && (!ifHelped || (members.couldRead(spare, extraLanes(lane)) && delivery.maySeal()))) {
-        slowest = new Readers(members.lastingCostNanos(), spare, delivery.groupLane.concurrency);
-      }
-    }
-    return slowest;
+    return Readers.slowest(deliveriesOf(lane.id()), it -> !ifHelped || isHelpedByLanes(it));
+  }
+
+  /**
+   * Of the slowest group that more lanes would help; or that keeps up, however full it is, and so
+   * would spare a key's lane-mates if that key left now.
+   */
+  public Readers readersToShield(Lane lane) {
+    return Readers.slowest(
+        deliveriesOf(lane.id()), it -> isHelpedByLanes(it) || SealRisk.sparesLaneMates(it));
+  }
+
+  private boolean isHelpedByLanes(LaneDelivery delivery) {
+    return delivery
+            .members()
+            .couldRead(delivery.groupLane.spareWorkers(), extraLanes(delivery.lane))
+        && delivery.maySeal();
   }
 
   /** How many more open lanes its topic has than it started with. */

@@ -54,12 +54,20 @@ public final class SealRisk {
     return delivery.lag.millis() > PROMPT_MILLIS;
   }
 
+  /** Whether they would wait less behind a seal now than behind a flood that stayed. */
+  static boolean sparesLaneMates(LaneDelivery delivery) {
+    return !delivery.groupLane.hasSurge && isWithin(delivery, DeliveryManager.KEEPING_UP_NANOS);
+  }
+
   static boolean isCaughtUp(LaneDelivery delivery) {
+    return isWithin(delivery, DeliveryManager.KEEPING_UP_NANOS / 4);
+  }
+
+  private static boolean isWithin(LaneDelivery delivery, long workNanos) {
     return delivery.isReleased()
         && delivery.maySeal()
         && !delivery.hasHolds()
         && delivery.senders().stream()
-            .allMatch(
-                it -> it.workNanos() < DeliveryManager.KEEPING_UP_NANOS / 4 && !it.hasStraggler());
+            .allMatch(it -> it.workNanos() < workNanos && !it.hasStraggler());
   }
 }

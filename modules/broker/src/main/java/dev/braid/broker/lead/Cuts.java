@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -71,6 +72,27 @@ public final class Cuts {
     cuts.cutBetweenKeys();
     cuts.cuts.addAll(alsoAt);
     return cuts.pieces();
+  }
+
+  /**
+   * Cut only around the key that has most of the sample's positions in the range, if one has. The
+   * shares are of the whole sample.
+   */
+  public static Optional<List<Piece>> aroundMajority(Range whole, long[] positions) {
+    Cuts cuts = new Cuts(whole, positions, 1);
+    int count = cuts.sample.length;
+    if (count < 2 * SIGHTINGS) {
+      return Optional.empty();
+    }
+    Range key = Position.keyRange(cuts.sample[count / 2]); // A majority covers the median.
+    if (2 * (cuts.indexOf(key.end()) - cuts.indexOf(key.start())) <= count) {
+      return Optional.empty();
+    }
+    cuts.cuts.addAll(List.of(key.start(), key.end()));
+    return Optional.of(
+        cuts.pieces().stream()
+            .map(it -> new Piece(it.range, it.share * count / positions.length))
+            .toList());
   }
 
   /** Equal parts of the range, for when there is no sample. */

@@ -29,7 +29,7 @@ public final class Meter {
   private final Series saved = new Series();
   private final StepTotals savedInFactMarks = new StepTotals();
   private final Sample sample = new Sample();
-  private final FloodDetector flood = new FloodDetector();
+  private final FloodDetector flood = new FloodDetector(sample);
   private final long firstStep;
   private long step;
   private long savedInFact;
@@ -158,6 +158,11 @@ public final class Meter {
   /** Of the last few steps alone: in a slow lane, the rest would be from before the trouble. */
   public long[] sample(int steps) {
     return sample.latest(sampleSize(steps));
+  }
+
+  /** Whether it has ever been offered more than one. */
+  public boolean hasSeveralKeys() {
+    return sample.hasSeveralKeys();
   }
 
   /** The share of the sample that its heaviest key has. */

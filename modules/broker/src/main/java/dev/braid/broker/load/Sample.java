@@ -41,11 +41,14 @@ final class Sample {
 
   private long count;
   private long usualCount;
+  private boolean hasSeveralKeys;
 
   void add(long position, byte[] bytes, int recordAt, int length) {
     if (count % NAME_EVERY == 0) {
       addName(Records.key(bytes, recordAt, length));
     }
+    hasSeveralKeys =
+        hasSeveralKeys || (count > 0 && keyAt(count - 1) != Position.keyStart(position));
     if (count == positions.length && count < POSITIONS) {
       positions = Arrays.copyOf(positions, 2 * positions.length);
     }
@@ -67,6 +70,20 @@ final class Sample {
     }
   }
 
+  /** Of the last few seconds, and roughly. 1 if nothing is usual yet. */
+  double usualShareOf(long key) {
+    int usual = (int) Math.min(usualCount, USUAL_KEYS);
+    int same = 0;
+    for (int i = 0; i < usual; i++) {
+      same += usualKeys[i] == key ? 1 : 0;
+    }
+    return usual == 0 ? 1 : (double) same / usual;
+  }
+
+  boolean hasSeveralKeys() {
+    return hasSeveralKeys;
+  }
+
   long[] latest(int most) {
     return LongStream.range(Math.max(0, count - most), count)
         .map(i -> positions[(int) (i % POSITIONS)])
@@ -85,12 +102,7 @@ final class Sample {
   boolean isTakenOver(long messages) {
     int latest = Math.clamp(messages, RECENT, POSITIONS);
     long key = candidateAmong(latest);
-    int usual = (int) Math.min(usualCount, USUAL_KEYS);
-    int usualOthers = 0;
-    for (int i = 0; i < usual; i++) {
-      usualOthers += usualKeys[i] == key ? 0 : 1;
-    }
-    return TAKEOVER_FACTOR * (latest - countOf(key, latest)) * usual < usualOthers * latest;
+    return TAKEOVER_FACTOR * (latest - countOf(key, latest)) < (1 - usualShareOf(key)) * latest;
   }
 
   OptionalLong majorityKey(int latest) {

@@ -1,13 +1,14 @@
 package dev.braid.broker.load;
 
-import dev.braid.broker.cluster.KeyPast;
 import dev.braid.broker.lane.Lane;
+import dev.braid.protocol.model.KeyPast;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.UsualRate;
 import dev.braid.protocol.port.Clock;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
@@ -16,12 +17,17 @@ import java.util.function.ToDoubleFunction;
  * Which of a log's keys are surging, by their {@link UsualRate}.
  *
  * <p>Keys that share a lane are watched together, by their starting lane. A key that leaves takes
- * that past with it, as a bound on its own, and passes it on from log to log. Nothing is stored, so
- * under a new leader no key has a past.
+ * that past with it, as a bound on its own, and passes it on from log to log. Nothing is stored,
+ * but a leader tells its followers, so that one of them can go on from there.
  */
 public final class Surges {
   /** For a split's children to open, and for its parent to be read. */
   private static final long KEPT_NANOS = 10 * Clock.SECOND;
+
+  private static final long NEWS_NANOS = 2 * Clock.SECOND;
+
+  /** The news has the busiest, and stays a small frame. */
+  private static final int MOST_IN_NEWS = 512;
 
   /** One key, or a starting lane. */
   private record Keys(int topic, Range range) {
@@ -48,7 +54,8 @@ public final class Surges {
 
   private final Clock clock;
   private final ToDoubleFunction<Lane> messagesPerSecond;
-  private final Map<Keys, Watch> watches = new HashMap<>();
+  private final Map<Keys, Watch> watches = new LinkedHashMap<>();
+  private long newsAt = Long.MIN_VALUE;
 
   Surges(Clock clock, ToDoubleFunction<Lane> messagesPerSecond) {
     this.clock = clock;
@@ -69,7 +76,10 @@ public final class Surges {
           if (watch.width > 0) {
             // Sub-keys are hashed, so any part of a key tells the rate of the whole.
             double parts = keys.range.isWithinOneKey() ? keys.range.width() / watch.width : 1;
-            watch.usual = watch.usual.after(watch.rate * parts, now - watch.seenAt);
+            // In no time, nothing has been metered that could outweigh an inherited past.
+            if (now > watch.seenAt || !watch.usual.hasPast()) {
+              watch.usual = watch.usual.after(watch.rate * parts, now - watch.seenAt);
+            }
             watch.seenAt = now;
             watch.rate = 0;
             watch.width = 0;
@@ -83,7 +93,8 @@ public final class Surges {
     return usualOf(lane.info()).isSurging();
   }
 
-  private UsualRate usualOf(LaneInfo lane) {
+  /** Of the lane's key; or, if it has several, of its starting lane. */
+  public UsualRate usualOf(LaneInfo lane) {
     Watch watch = watches.get(Keys.of(lane));
     return watch == null ? UsualRate.UNKNOWN : watch.usual;
   }
@@ -107,7 +118,22 @@ public final class Surges {
   public void inherit(List<KeyPast> pasts) {
     for (KeyPast past : pasts) {
       watches.putIfAbsent(
-          new Keys(past.topic(), past.key()), new Watch(past.usual(), clock.nanos()));
+          new Keys(past.topic(), past.keys()), new Watch(past.usual(), clock.nanos()));
+      newsAt = Long.MIN_VALUE;
     }
+  }
+
+  /** What the followers should hear; or nothing, if they have lately heard it. */
+  public List<KeyPast> takeNews() {
+    if (clock.nanos() < newsAt) {
+      return List.of();
+    }
+    newsAt = clock.nanos() + NEWS_NANOS;
+    return watches.entrySet().stream()
+        .map(it -> new KeyPast(it.getKey().topic, it.getKey().range, it.getValue().usual))
+        .filter(it -> it.usual().hasPast())
+        .sorted(Comparator.comparingDouble(it -> -it.usual().messagesPerSecond()))
+        .limit(MOST_IN_NEWS)
+        .toList();
   }
 }

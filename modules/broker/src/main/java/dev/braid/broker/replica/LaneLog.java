@@ -46,6 +46,7 @@ final class LaneLog implements StateMachine, CheckedLog {
   private final Replica replica;
   private final MembersCheck members;
   final DigestCheck digests;
+  private final SharedPasts pasts;
   private final WorkerRegistry registry;
 
   private final RewriteBudget rewrites;
@@ -80,6 +81,7 @@ final class LaneLog implements StateMachine, CheckedLog {
     this.appliedAt = node.nanos();
     this.unusedSince = Optional.of(node.metadata().point()).filter(it -> it.version() > 0);
     this.digests = new DigestCheck(node, context);
+    this.pasts = new SharedPasts(node, context);
     this.replica = replicas.apply(this);
     this.members = new MembersCheck(node, context, replica);
   }
@@ -134,6 +136,8 @@ final class LaneLog implements StateMachine, CheckedLog {
       members.hear(from, cleared);
     } else if (aside instanceof LogMessage.Digest digest) {
       digests.hear(from, digest);
+    } else if (aside instanceof LogMessage.Pasts news) {
+      pasts.hear(news);
     }
   }
 
@@ -172,6 +176,9 @@ final class LaneLog implements StateMachine, CheckedLog {
       lanes.apply(entry, frame, Lanes.Outcomes.IGNORED);
     } else {
       leader.apply(entry, frame);
+    }
+    if (leader != null && lanes.openSegment().savedCount() != saved) {
+      pasts.tell(leader.surges, replica);
     }
     evictions.onApplied(entry, lanes, replica);
     if (unusedSince.isPresent()) {
@@ -293,6 +300,7 @@ final class LaneLog implements StateMachine, CheckedLog {
             seals,
             () -> node.metadata().routing().toLeader(id, Optional.of(replica)));
     leader.mayHaveAnOldCatalog = members::mayHaveAnOldCatalog;
+    leader.surges.inherit(pasts.latest());
     leader.start();
     node.peers().beatSoon();
   }

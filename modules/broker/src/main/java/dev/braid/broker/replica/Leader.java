@@ -21,6 +21,7 @@ import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.load.LogDelay;
 import dev.braid.broker.load.Meter;
 import dev.braid.broker.load.Meters;
+import dev.braid.broker.load.Surges;
 import dev.braid.broker.recovery.RepeatAudit;
 import dev.braid.broker.retention.Housekeeper;
 import dev.braid.broker.seal.SealBudget;
@@ -55,6 +56,7 @@ final class Leader {
   private final WatermarkExports exports;
   private final WatermarkImports imports;
   private final LaneReads reads;
+  final Surges surges;
   final RepeatAudit repeats;
   BooleanSupplier mayHaveAnOldCatalog;
   private final LeadProofs proofs;
@@ -78,6 +80,7 @@ final class Leader {
     Meters meters = new Meters(context.node().loop(), context.tuning());
     this.context = context;
     this.delay = meters.delay();
+    this.surges = meters.surges();
     this.deliveries = new DeliveryManager(context, registry, meters, this::afterACommit);
     this.planner =
         new SealPlanner(context, meters, deliveries, seals, facts::loads, outbox::beatSoon);

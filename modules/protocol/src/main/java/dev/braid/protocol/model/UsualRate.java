@@ -47,6 +47,11 @@ public record UsualRate(double messagesPerSecond, long watchedNanos, boolean isS
     return rate > SURGE_FACTOR * usual;
   }
 
+  /** The rate above which a part of this traffic would be surging. */
+  public double surgeRateOf(double share) {
+    return SURGE_FACTOR * Math.max(FLOOR, messagesPerSecond * share);
+  }
+
   /** The rate that the key is judged against. */
   public double floored() {
     return Math.max(FLOOR, messagesPerSecond);

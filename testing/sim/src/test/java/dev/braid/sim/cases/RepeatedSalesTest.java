@@ -5,7 +5,6 @@ import static dev.braid.sim.cases.Shop.QUIET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
@@ -91,10 +90,6 @@ class RepeatedSalesTest {
   }
 
   @Test
-  @KnownBug(
-      value = "sale-in-a-new-lane",
-      failure = "actual: [5-9]\\d\\.\\d+ to be less than: 50",
-      sometimes = true)
   void aSaleIsNoticedInALaneThatHasOnlyJustOpened() {
     double worst = 0;
     for (int seed = 1; seed <= 10; seed++) {

@@ -2,51 +2,72 @@ package dev.braid.sim.scorecard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.sim.scorecard.Load.Cluster;
 import dev.braid.sim.scorecard.Load.Handler;
 import dev.braid.sim.scorecard.Load.Sale;
 import dev.braid.sim.world.World;
-import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sale that its group cannot take waits by itself, and gets what other keys leave. */
 class FullLedgerTest {
-  /** Its workers take 8,000 a second in all. */
-  private static final Cluster CLUSTER = Cluster.of(3, 12, 8, new Handler(1, 0.8, 5, 1));
+  /** It takes 1,000 a second. */
+  private static final Handler HANDLER = new Handler(1, 0.8, 5, 1);
+
+  private static final Cluster CLUSTER = Cluster.of(3, 12, 8, HANDLER);
 
   private static final Sale SALE = Sale.of(1, 2, 14_000, 2);
   private static final Load BESIDE_A_LARGE_KEY = Load.of(CLUSTER, 2_500, 9, SALE).skewed(1.5);
 
   private static void waitsByItself(Load load) {
-    Score score = new Trial(World.scripted(), load).run();
+    waitsByItself(World.scripted(), load);
+  }
+
+  private static void waitsByItself(World world, Load load) {
+    Score score = new Trial(world, load).run();
     assertThat(score.hotLateP99()).as("the sale's wait").isGreaterThan(1_000);
     assertThat(score.worstSecond()).as("other keys' worst second").isLessThan(Score.QUIET_MILLIS);
     assertThat(score.busyPercent()).isGreaterThan(80);
   }
 
   @Test
-  @KnownBug(
-      value = "sale-rises-on-a-busy-worker",
-      failure = "actual: [56]\\d\\.\\d+ to be less than: 50",
-      sometimes = true)
   void besideALargeKeyThatStaysSplit() {
     waitsByItself(BESIDE_A_LARGE_KEY);
   }
 
-  /** That bug shows on one seed in ten, and its mark must hide nothing that shows on most. */
+  /** On one in ten, its lane-mates used to wait over 50 ms as it rose. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {101, 102, 103, 104, 105})
+  void andOnOtherSeeds(long seed) {
+    waitsByItself(World.scripted(seed), BESIDE_A_LARGE_KEY);
+  }
+
   @Test
-  void andOnMostSeeds() {
-    List<Score> scores =
-        LongStream.rangeClosed(101, 105)
-            .mapToObj(seed -> new Trial(World.scripted(seed), BESIDE_A_LARGE_KEY).run())
-            .toList();
-    assertThat(scores).allMatch(it -> it.hotLateP99() > 1_000 && it.busyPercent() > 80);
-    assertThat(scores)
-        .filteredOn(it -> it.worstSecond() < Score.QUIET_MILLIS)
-        .hasSizeGreaterThan(2);
+  void whenUsualTrafficLeavesNoWorkerHalfIdle() {
+    Cluster busy = Cluster.of(3, 24, 4, HANDLER);
+    waitsByItself(Load.of(busy, 2_400, 4, Sale.of(1, 1, 4_000, 1)).skewed(0.5));
+  }
+
+  @Test
+  void whenThereIsOneWorker() {
+    waitsByItself(Load.of(Cluster.of(3, 6, 1, HANDLER), 300, 4, Sale.of(1, 1, 2_000, 1)));
+  }
+
+  /** It has a backlog before anything is known of the handler, so it is too late for a seal. */
+  @Test
+  void whenThereIsOneWorkerAndItBeginsWithItsTopic() {
+    waitsByItself(Load.of(Cluster.of(3, 6, 1, HANDLER), 300, 4, Sale.of(-5, 0, 1_500, 6)));
+  }
+
+  @Test
+  void whenNoOneOfManySalesWouldFillAWorker() {
+    Sale[] sales =
+        IntStream.range(0, 6)
+            .mapToObj(lane -> Sale.of(1 + 0.3 * lane, lane % 2, 600, 3).on(lane, 0))
+            .toArray(Sale[]::new);
+    waitsByItself(Load.of(Cluster.of(3, 12, 4, HANDLER), 1_500, 7, sales).skewed(0.5));
   }
 
   @Test
