@@ -30,6 +30,7 @@ final class AcceptedConnection implements Connection, AcceptedListener, ClientTu
   private long queuedAt;
   private int firstFrames;
   private boolean isPeer;
+  private boolean isRelay;
   private boolean closing;
 
   // Null while the node's loop has the socket.
@@ -57,7 +58,7 @@ final class AcceptedConnection implements Connection, AcceptedListener, ClientTu
 
   static void accept(NodeSockets node, Listener listener, Arrival arrival) {
     AcceptedConnection connection = new AcceptedConnection(node, listener, arrival);
-    connection.socket.joinLoop(node.loop, node.clients, connection, connection.principal);
+    connection.socket.joinLoop(node.loop, node.clients, connection, connection.line());
     var unused = arrival.evicted().thenRunAsync(connection.socket::evict, node.loop.thread);
   }
 
@@ -141,11 +142,22 @@ final class AcceptedConnection implements Connection, AcceptedListener, ClientTu
     if (closing) {
       return; // Its socket may have closed on a front.
     } else if (front == null) {
-      socket.chargeTo(name);
+      socket.waitIn(line());
     } else if (heldOrders == null) {
       FrontSocket there = onFront;
-      front.order(() -> there.chargeTo(name));
+      boolean relays = isRelay;
+      front.order(() -> there.chargeTo(name, relays));
     }
+  }
+
+  @Override
+  public void markAsRelay() {
+    isRelay = true;
+    chargeTo(principal);
+  }
+
+  private PrincipalQueues<ClientTurn>.Line line() {
+    return turns.line(isRelay);
   }
 
   @Override
@@ -207,10 +219,11 @@ final class AcceptedConnection implements Connection, AcceptedListener, ClientTu
     front = node.fronts.assign(this);
     FrontSocket there = new FrontSocket(front.front, socket, this);
     String name = principal;
+    boolean relays = isRelay;
     onFront = there;
     sentBytes = 0;
     drainedBytes = there.drainedBytes();
-    front.order(() -> there.join(name));
+    front.order(() -> there.join(name, relays));
     return true;
   }
 
@@ -226,7 +239,7 @@ final class AcceptedConnection implements Connection, AcceptedListener, ClientTu
   void onReturned() {
     List<Runnable> orders = heldOrders;
     leaveFront();
-    socket.joinLoop(node.loop, node.clients, this, principal);
+    socket.joinLoop(node.loop, node.clients, this, line());
     orders.forEach(Runnable::run);
   }
 
@@ -254,7 +267,7 @@ final class AcceptedConnection implements Connection, AcceptedListener, ClientTu
 
   private void awaitTurn() {
     queuedAt = System.nanoTime();
-    turns.add(this, false);
+    line().add(this, false);
   }
 
   @Override

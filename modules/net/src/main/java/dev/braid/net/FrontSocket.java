@@ -30,14 +30,15 @@ final class FrontSocket implements AcceptedListener {
     this.drainedBytes = -socket.queuedBytes();
   }
 
-  void join(String principal) {
-    account = front.credit.accountOf(principal);
-    socket.joinLoop(front.loop, front.clients, this, principal);
+  void join(String principal, boolean isRelay) {
+    account = front.credit.accountOf(principal, isRelay);
+    socket.joinLoop(
+        front.loop, front.clients, this, front.clients.reads().of(principal).line(isRelay));
   }
 
-  void chargeTo(String principal) {
-    account = front.credit.accountOf(principal);
-    socket.chargeTo(principal);
+  void chargeTo(String principal, boolean isRelay) {
+    account = front.credit.accountOf(principal, isRelay);
+    socket.waitIn(front.clients.reads().of(principal).line(isRelay));
   }
 
   void send(ByteWriter frame, boolean last) {

@@ -28,7 +28,7 @@ final class ReadCredit {
   /** What a frame takes beside its bytes, so that empty ones count too. */
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
-  /** One principal's. */
+  /** One principal's clients', or its relays', which could otherwise take all of the credit. */
   final class Account {
     /** The front's. */
     private long owedBytes;
@@ -74,7 +74,7 @@ final class ReadCredit {
   private final int fronts;
 
   /** The front's. Bounded by the names that the access rules have had. */
-  private final Map<String, Account> accounts = new HashMap<>();
+  private final Map<PrincipalQueues<ClientTurn>.Line, Account> accounts = new HashMap<>();
 
   private long totalBytes;
 
@@ -89,13 +89,13 @@ final class ReadCredit {
   }
 
   /** On the front, before any socket of that principal is read. */
-  Account accountOf(String principal) {
-    return accounts.computeIfAbsent(principal, this::open);
+  Account accountOf(String principal, boolean ofRelays) {
+    return accounts.computeIfAbsent(reads.of(principal).line(ofRelays), this::open);
   }
 
-  private Account open(String principal) {
+  private Account open(PrincipalQueues<ClientTurn>.Line line) {
     Account account = new Account();
-    reads.of(principal).isOpen = account::hasCredit;
+    line.isOpen = account::hasCredit;
     return account;
   }
 

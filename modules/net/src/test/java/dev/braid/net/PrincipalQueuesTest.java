@@ -16,9 +16,11 @@ class PrincipalQueuesTest {
     add(principal, name, millis, () -> {});
   }
 
+  /** It is a relay's if its name says so. */
   private void add(String principal, String name, long millis, Runnable then) {
     queues
         .of(principal)
+        .line(name.equals("relay"))
         .add(
             () -> {
               long until = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
@@ -42,6 +44,35 @@ class PrincipalQueuesTest {
   }
 
   @Test
+  void aRelayDoesNotWaitBehindItsPrincipalsOtherClientsNorTheyBehindItsRelays() {
+    for (int i = 0; i < 20; i++) {
+      add("one", "client", 1);
+    }
+    add("one", "relay", 1);
+    add("one", "relay", 1);
+    queues.serveFor(Long.MAX_VALUE);
+    assertThat(handled).hasSize(22).startsWith("relay", "client");
+  }
+
+  @Test
+  void relaysEarnTheirPrincipalNoSecondTurn() {
+    add("hostile", "relay", 1);
+    add("hostile", "client", 1);
+    add("honest", "cheap", 0);
+    queues.serveFor(Long.MAX_VALUE);
+    assertThat(handled).containsExactly("relay", "cheap", "client");
+  }
+
+  @Test
+  void relaysThatAreOutOfCreditHoldUpNoOtherClient() {
+    queues.of("one").line(true).isOpen = () -> handled.contains("client");
+    add("one", "relay", 0);
+    add("one", "client", 0);
+    queues.serveFor(Long.MAX_VALUE);
+    assertThat(handled).containsExactly("client", "relay");
+  }
+
+  @Test
   void anEventThatAddsOthersEarnsNoSecondTurn() {
     add("hostile", "first", 1, () -> List.of("a", "b").forEach(name -> add("hostile", name, 1)));
     List.of("x", "y").forEach(name -> add("honest", name, 1));
@@ -53,9 +84,9 @@ class PrincipalQueuesTest {
   void aSocketThatKeepsItsPlaceHidesNoneThatHasWaitedLonger() {
     PrincipalQueues<Long> byTime = new PrincipalQueues<>(queuedAt -> {});
     long hour = TimeUnit.HOURS.toNanos(1);
-    byTime.nameless.add(System.nanoTime(), false);
-    byTime.of("busy").add(System.nanoTime() - hour, false);
-    byTime.of("busy").add(System.nanoTime(), true);
+    byTime.nameless.line(false).add(System.nanoTime(), false);
+    byTime.of("busy").line(false).add(System.nanoTime() - hour, false);
+    byTime.of("busy").line(false).add(System.nanoTime(), true);
     assertThat(byTime.longestWaitNanos(queuedAt -> queuedAt)).isGreaterThanOrEqualTo(hour);
 
     byTime.serveFor(Long.MAX_VALUE);

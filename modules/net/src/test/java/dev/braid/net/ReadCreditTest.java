@@ -18,6 +18,12 @@ class ReadCreditTest {
   }
 
   @Test
+  void relaysLeaveCreditForTheirPrincipalsOtherClients() {
+    assertThat(framesRead("busy", true, 16 << 10)).isEqualTo(16);
+    assertThat(framesRead("busy", false, 16 << 10)).isEqualTo(16);
+  }
+
+  @Test
   void floodsThatCrowdAFrontShutNobodyOut() {
     int frames = 0;
     for (int i = 0; i < 100; i++) {
@@ -45,7 +51,11 @@ class ReadCreditTest {
 
   /** From a socket that always has another. */
   private int framesRead(String principal, int bytes) {
-    ReadCredit.Account account = credit.accountOf(principal);
+    return framesRead(principal, false, bytes);
+  }
+
+  private int framesRead(String principal, boolean isRelay, int bytes) {
+    ReadCredit.Account account = credit.accountOf(principal, isRelay);
     var socket =
         new ClientTurn() {
           int frames;
@@ -54,7 +64,7 @@ class ReadCreditTest {
           public void read() {
             frames++;
             account.charge(new byte[bytes]);
-            reads.of(principal).add(this, false);
+            reads.of(principal).line(isRelay).add(this, false);
           }
 
           @Override
@@ -62,7 +72,8 @@ class ReadCreditTest {
             return 0;
           }
         };
-    reads.of(principal).add(socket, false);
+    reads.of(principal).line(isRelay).add(socket, false);
+    reads.reopen();
     reads.serveFor(Long.MAX_VALUE);
     return socket.frames;
   }

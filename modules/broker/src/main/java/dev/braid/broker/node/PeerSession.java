@@ -93,8 +93,10 @@ final class PeerSession implements Session.Stage {
       session.refuseCluster(theirClusterId);
       return;
     } else if (message instanceof PeerMessage.Relayed relayed) {
-      receiver =
-          receiver != null ? receiver : dispatcher.newRelayReceiver(relayingFor, peer, connection);
+      if (receiver == null) {
+        receiver = dispatcher.newRelayReceiver(relayingFor, peer, connection);
+        connection.markAsRelay();
+      }
       receiver.onRelayed(relayed);
       return;
     } else if (message instanceof PeerMessage.RelayingFor(String principal)) {

@@ -42,6 +42,12 @@ public interface Connection {
   default void chargeTo(String principal) {}
 
   /**
+   * Declares that it carries many clients' requests. Relays together are sure of half of their
+   * principal's time, and do not take turns with each of its other clients.
+   */
+  default void markAsRelay() {}
+
+  /**
    * Does work for its client in its principal's turn, and charges it for the time; or at once, if
    * it has no principal.
    */

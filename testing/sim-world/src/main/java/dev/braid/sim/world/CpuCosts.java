@@ -20,7 +20,7 @@ public record CpuCosts(long event, long frame, double eachByte, long handshake) 
         (long) (handshake * factor));
   }
 
-  long of(byte[] bytes) {
-    return frame + (long) (eachByte * bytes.length);
+  long of(int bytes) {
+    return frame + (long) (eachByte * bytes);
   }
 }

@@ -36,6 +36,10 @@ final class SimConnection implements Connection {
   private long sentAt;
   private boolean accepted;
   private boolean expedited;
+  private boolean isRelay;
+
+  /** It follows the last, once no event is left to overtake. */
+  private boolean waitsAmongRelays;
 
   /** Its events that wait among the clients'. Later ones must follow them. */
   private int queued;
@@ -99,7 +103,7 @@ final class SimConnection implements Connection {
     if (closed) {
       return;
     }
-    owner.spend(owner.machine().costs().of(frame));
+    owner.spend(owner.machine().costs().of(frame.length));
     world.record(Checksum.of(frame, 0, frame.length));
     long holdNanos = network.showTaps(new SimNetwork.Frame(owner.machine(), remote, number, frame));
     if (unreadBytes > UNREAD_BYTES) {
@@ -153,6 +157,11 @@ final class SimConnection implements Connection {
   public void expedite() {
     expedited = true;
     frameLimit = Limits.FRAME_BYTES;
+  }
+
+  @Override
+  public void markAsRelay() {
+    isRelay = true;
   }
 
   @Override
@@ -214,10 +223,13 @@ final class SimConnection implements Connection {
   /** The frame is null at the end of the stream. */
   private void deliver(byte[] frame, Runnable event) {
     if (queued > 0 || (accepted && !expedited && owner.queuesClients())) {
+      waitsAmongRelays |= isRelay && queued == 0;
       queued++;
       var arrival = new SimNetwork.Frame(remote, owner.machine(), number, frame);
       owner.deliverFromClient(
+          waitsAmongRelays,
           frame == null ? 1 : network.eventsIn(arrival),
+          frame == null ? 0 : frame.length,
           () -> {
             queued--;
             event.run();
@@ -232,7 +244,7 @@ final class SimConnection implements Connection {
     if (closed || deaf) {
       return;
     }
-    owner.spend(owner.machine().costs().of(frame));
+    owner.spend(owner.machine().costs().of(frame.length));
     deaf = frame.length > frameLimit;
     if (deaf) {
       listener.onOversized(this, frame.length);

@@ -20,7 +20,7 @@ final class SimProcess implements Loop, Network {
   /** About what a real node reads in the half millisecond that clients have of each turn. */
   private static final int CLIENT_EVENTS_PER_TURN = 32;
 
-  private record ClientFrame(int events, Runnable read, long at) {}
+  private record ClientFrame(int events, int bytes, Runnable read, long at) {}
 
   private final World world;
   private final Machine machine;
@@ -32,6 +32,11 @@ final class SimProcess implements Loop, Network {
   private final Queue<Runnable> missedEvents = new ArrayDeque<>();
   private final Queue<Runnable> missedTimers = new ArrayDeque<>();
   private final Queue<ClientFrame> unread = new ArrayDeque<>();
+  private final Queue<ClientFrame> unreadOfRelays = new ArrayDeque<>();
+
+  /** How much more of the loop's time relays have had than other clients, while both waited. */
+  private long relaysLeadNanos;
+
   private boolean isReadingClients;
   private final Set<SimConnection> connections = new LinkedHashSet<>();
   private Connection.Listener acceptor;
@@ -112,8 +117,8 @@ final class SimProcess implements Loop, Network {
    * The same, for a client's frame on a machine of limited CPU. Clients are read for part of each
    * turn, so their backlog waits in their sockets, and not ahead of peers and timers.
    */
-  void deliverFromClient(int events, Runnable read) {
-    unread.add(new ClientFrame(events, read, world.now()));
+  void deliverFromClient(boolean isOfRelay, int events, int bytes, Runnable read) {
+    (isOfRelay ? unreadOfRelays : unread).add(new ClientFrame(events, bytes, read, world.now()));
     if (!isReadingClients) {
       readClients();
     }
@@ -121,7 +126,11 @@ final class SimProcess implements Loop, Network {
 
   @Override
   public long clientWaitNanos() {
-    return unread.isEmpty() ? 0 : world.now() - unread.element().at;
+    return Math.max(waitIn(unread), waitIn(unreadOfRelays));
+  }
+
+  private long waitIn(Queue<ClientFrame> frames) {
+    return frames.isEmpty() ? 0 : world.now() - frames.element().at;
   }
 
   @Override
@@ -134,9 +143,9 @@ final class SimProcess implements Loop, Network {
   }
 
   private void readClients() {
-    isReadingClients = alive && !unread.isEmpty();
-    for (int events = 0; !unread.isEmpty() && events < CLIENT_EVENTS_PER_TURN; ) {
-      ClientFrame frame = unread.remove();
+    isReadingClients = alive && hasUnread();
+    for (int events = 0; hasUnread() && events < CLIENT_EVENTS_PER_TURN; ) {
+      ClientFrame frame = nextUnread();
       events += frame.events;
       spend((frame.events - 1) * machine.costs().event());
       deliver(frame.read);
@@ -144,6 +153,22 @@ final class SimProcess implements Loop, Network {
     if (isReadingClients) {
       world.after(Math.max(0, busyUntil - world.now()), this::readClients);
     }
+  }
+
+  private boolean hasUnread() {
+    return !unread.isEmpty() || !unreadOfRelays.isEmpty();
+  }
+
+  /** As in a real node, relays and other clients have half of the time each while both wait. */
+  private ClientFrame nextUnread() {
+    if (unread.isEmpty() || unreadOfRelays.isEmpty()) {
+      return (unread.isEmpty() ? unreadOfRelays : unread).remove();
+    }
+    boolean isRelaysTurn = relaysLeadNanos <= 0;
+    ClientFrame frame = (isRelaysTurn ? unreadOfRelays : unread).remove();
+    long nanos = frame.events * machine.costs().event() + machine.costs().of(frame.bytes);
+    relaysLeadNanos += isRelaysTurn ? nanos : -nanos;
+    return frame;
   }
 
   /** On a machine of limited CPU, an event waits for those before it, and then takes its time. */
