@@ -11,6 +11,8 @@ import dev.braid.protocol.wire.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A relay's connection to one node, for one principal. Only a window of requests is on its way at a
@@ -21,14 +23,11 @@ import java.util.function.Consumer;
  * already. A follower always has one to its leader.
  */
 final class RelaySender implements Connection.Listener {
-  private static final int WAITING_WEIGHT = 2 << 20;
-  private static final long REDIAL_NANOS = 50 * Clock.MILLISECOND;
+  private static final Logger LOG = LoggerFactory.getLogger(RelaySender.class);
+  private static final int LATE_MILLIS = 500;
+  private static final long REPORT_NANOS = 5 * Clock.SECOND;
 
-  /**
-   * A request is refused if others have waited this long, before it would be resent. A queue is
-   * fairer than retries, of which some lose again and again.
-   */
-  private static final long WAITING_NANOS = Clock.SECOND;
+  private static final long REDIAL_NANOS = 50 * Clock.MILLISECOND;
 
   /** A dial that has not been welcomed by then has lost a packet, or worse. */
   private static final long DIAL_NANOS = 300 * Clock.MILLISECOND;
@@ -76,6 +75,7 @@ final class RelaySender implements Connection.Listener {
   private long lostAt;
   private long redialAt;
   private long complainAt;
+  private long reportAt = Long.MIN_VALUE;
 
   RelaySender(
       NodeContext node,
@@ -93,8 +93,8 @@ final class RelaySender implements Connection.Listener {
   }
 
   /** Whether the node is reading, but too slowly. If it is silent, another way may do better. */
-  boolean isBackedUp() {
-    return isFull() && silentNanos() < EXCUSED_NANOS;
+  boolean isBackedUpFor(FromClient request) {
+    return silentNanos() < EXCUSED_NANOS && isFullFor(request);
   }
 
   /** Whether the node has yet to take the connection, or has left requests unread for a while. */
@@ -102,10 +102,8 @@ final class RelaySender implements Connection.Listener {
     return !welcomed || silentNanos() >= SILENT_NANOS;
   }
 
-  private boolean isFull() {
-    return waiting.weight() >= WAITING_WEIGHT
-        || !charge.hasRoom()
-        || waiting.waitedNanos(node.nanos()) >= WAITING_NANOS;
+  private boolean isFullFor(FromClient request) {
+    return !charge.hasRoom() || !waiting.admits(request, node.nanos());
   }
 
   /** It may be lost, as it may on any connection. */
@@ -116,7 +114,7 @@ final class RelaySender implements Connection.Listener {
       hangUp();
     }
     dialOrDetour();
-    if ((connection == null && !detoured) || isFull()) {
+    if ((connection == null && !detoured) || isFullFor(request)) {
       lostAt = node.nanos();
     } else {
       waiting.add(request, node.nanos());
@@ -223,6 +221,7 @@ final class RelaySender implements Connection.Listener {
     flushedAt = now;
     List<FromClient> requests = new ArrayList<>();
     int waitedMillis = (int) (waiting.waitedNanos(now) / Clock.MILLISECOND);
+    reportIfLate(now, waitedMillis);
     long room = FULL_WEIGHT;
     do {
       FromClient request = waiting.remove();
@@ -240,6 +239,20 @@ final class RelaySender implements Connection.Listener {
       node.peers().send(to, new PeerMessage.Detoured(principal, id(), relayed));
     } else {
       connection.send(node.peers().encode(relayed));
+    }
+  }
+
+  private void reportIfLate(long now, int waitedMillis) {
+    if (waitedMillis >= LATE_MILLIS && now >= reportAt) {
+      reportAt = now + REPORT_NANOS;
+      LOG.info(
+          "requests for node {} wait {} ms in this relay: {} KB wait, {} KB may be on their way,"
+              + " and a round trip takes {} ms",
+          to,
+          waitedMillis,
+          waiting.weight() >> 10,
+          inFlight.size() >> 10,
+          inFlight.lastTripNanos() / Clock.MILLISECOND);
     }
   }
 
@@ -310,7 +323,7 @@ final class RelaySender implements Connection.Listener {
         setDetoured(false);
       }
       case PeerMessage.RelayedBack back -> {
-        inFlight.onTaken(node.nanos(), back.weight());
+        inFlight.onTaken(node.nanos(), back.weight(), waiting.waitedNanos(node.nanos()));
         replies.accept(back);
       }
       default -> throw new MalformedException("it does not answer as node " + to);

@@ -77,12 +77,13 @@ public final class Relays {
       throw new MalformedException("a request is too large to relay");
     }
     RelaySender sender = senderTo(from.principal(), relay.node());
+    long told = node.format().get() >= RowKeys.FORMAT ? from.rowKey() : RowKeys.UNKNOWN;
+    var request = new PeerMessage.Relayed.FromClient(client, format, relay.request(), told, name);
     if (sender == null) {
       return;
-    } else if (!sender.isBackedUp()) {
+    } else if (!sender.isBackedUpFor(request)) {
       onRequestOf(client, format, replies);
-      long told = node.format().get() >= RowKeys.FORMAT ? from.rowKey() : RowKeys.UNKNOWN;
-      sender.send(new PeerMessage.Relayed.FromClient(client, format, relay.request(), told, name));
+      sender.send(request);
     } else if (Request.CODEC.decode(relay.request()) instanceof Request.Appends appends) {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");

@@ -1,5 +1,6 @@
 package dev.braid.broker.relay;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +9,7 @@ import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Records;
-import dev.braid.protocol.wire.Request;
+import dev.braid.protocol.wire.AppendsWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -86,6 +87,27 @@ class RelayQueueTest {
     assertThat(queue.weight()).isZero();
   }
 
+  @Test
+  void aLongQueueRefusesTheYoungestSendsFirst() {
+    add(1, "first");
+
+    assertThat(queue.admits(request(2, "young", 0), 700 * MILLISECOND)).isTrue();
+    assertThat(queue.admits(request(2, "young", 500), 1_000 * MILLISECOND)).isFalse();
+    assertThat(queue.admits(request(2, "old", 2_000), 1_000 * MILLISECOND)).isTrue();
+    assertThat(queue.admits(request(2, "old", Integer.MAX_VALUE), 1_500 * MILLISECOND)).isFalse();
+  }
+
+  @Test
+  void aFloodsWaitTurnsNoOtherKeyAway() {
+    flood();
+    long now = 1_200 * MILLISECOND;
+    queue.add(request(CROWD, "mate", 0), now);
+    while (queue.remove().client() != CROWD) {}
+
+    assertThat(queue.admits(request(CROWD + 1, "hot", 0), now)).isFalse();
+    assertThat(queue.admits(request(CROWD + 1, "mate", 0), now)).isTrue();
+  }
+
   private void flood() {
     for (int client = 0; client < CROWD; client++) {
       add(client, "hot");
@@ -93,11 +115,19 @@ class RelayQueueTest {
   }
 
   private FromClient add(long client, String key) {
-    byte[] record = Records.encode(1, sent, 0, Message.of(key, "order-" + sent++, new byte[0]));
-    byte[] frame = Request.CODEC.encode(Request.Appends.of(1, 1, 0, 0, 0, 0, 0, false, record));
-    FromClient request = new FromClient(client, Format.CURRENT, ByteSlice.of(frame), 0, "");
+    FromClient request = request(client, key, 0);
     queue.add(request, 0);
     return request;
+  }
+
+  private FromClient request(long client, String key, int ageMillis) {
+    byte[] record = Records.encode(1, sent, 0, Message.of(key, "order-" + sent++, new byte[0]));
+    byte[] frame =
+        new AppendsWriter(1)
+            .time(1, ageMillis)
+            .add(1, 0, 0, 0, 0, 0, false, 0, null, record, 0, record.length)
+            .finish();
+    return new FromClient(client, Format.CURRENT, ByteSlice.of(frame), 0, "");
   }
 
   private List<FromClient> drain() {
