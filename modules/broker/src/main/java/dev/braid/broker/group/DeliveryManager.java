@@ -193,6 +193,7 @@ public final class DeliveryManager {
       }
     }
     for (LaneDelivery delivery : deliveriesOf(lane.id())) {
+      delivery.groupLane.followStart();
       delivery.sync(byGrant, recalls, inherited);
       frontier.update(delivery);
       if (delivery.cursor().parking().awaitsChildren()) {

@@ -28,10 +28,12 @@ final class GroupLane {
   final EarlierAttempts attempts = new EarlierAttempts();
   final Lane lane;
   final GroupInfo group;
-  final long sinceMillis;
   final PageReader reader;
-  final TimeSearch start;
   final DeliveryTraces traces;
+
+  // As the cursor has them.
+  long sinceMillis;
+  TimeSearch start;
 
   /** See {@link SurgeSlices}. */
   boolean hasSurge;
@@ -54,10 +56,17 @@ final class GroupLane {
     this.topics = topics;
     this.lane = lane;
     this.group = group;
-    this.sinceMillis = cursor().sinceMillis();
     this.reader = new PageReader(context.replica());
-    this.start = new TimeSearch(reader, lane, sinceMillis);
     this.traces = new DeliveryTraces(context);
+    followStart();
+  }
+
+  /** A commit in a partition ends the skipping that a start at a time began. */
+  void followStart() {
+    if (start == null || sinceMillis != cursor().sinceMillis()) {
+      sinceMillis = cursor().sinceMillis();
+      start = new TimeSearch(reader, lane, sinceMillis);
+    }
   }
 
   /** Several keys together are never a surge. */

@@ -4,6 +4,7 @@ import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.model.GroupOffset;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ public record Cursor(
     return new Cursor(
         group,
         released,
-        sinceMillis,
+        GroupSettings.BEGINNING, // The offset is exact, and may be before an earlier start.
         List.of(whole),
         parking,
         inheritedFrom,

@@ -233,7 +233,7 @@ final class LaneReads {
   }
 
   /** Finds the offset of the first message that is no older than a time. */
-  private void find(Lane lane, long logMillis, Consumer<Result> failed, LongConsumer found) {
+  void find(Lane lane, long logMillis, Consumer<Result> failed, LongConsumer found) {
     long start = lane.index().start();
     if (lane.index().offsetBefore(logMillis) >= lane.end()) {
       found.accept(lane.end());

@@ -242,7 +242,7 @@ final class PartitionCalls {
                     cursor.unplaced() ? GroupOffset.NONE : Math.max(least, cursor.offset()),
                     cursor.note().orElse("")));
     if (cursor.note().isEmpty() && cursor.sinceMillis() > GroupOffset.UNPLACED_START) {
-      find(lane, Era.timeOfDay(cursor.sinceMillis()), fail, atLeast);
+      reads.find(lane, cursor.sinceMillis(), fail, atLeast);
     } else {
       atLeast.accept(0);
     }

@@ -103,6 +103,39 @@ class PartitionOffsetsTest {
     assertThat(place().offset()).isEqualTo(10);
   }
 
+  /** Or a worker that took the group over would skip what is older than the seek's time. */
+  @Test
+  void aCommitBehindASeekIsOwedAllFromThere() {
+    shop.run(10);
+    done(new Operation.SeekGroup(COPY, GROUP, shop.world.wallMillis() - 3_000));
+    write(5, 1);
+    shop.admin.call(commitOf(2), Result.Written.class);
+    shop.run(2);
+
+    assertThat(shop.cursorOf(lane).lagMessages()).isEqualTo(13);
+  }
+
+  /** Its start is then of an earlier era than any message, and later by the time of day. */
+  @Test
+  void aGroupThatWasSoughtWhileTheClocksWereAheadSkipsNothingLater() {
+    var brief = TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofSeconds(1));
+    done(new Operation.AlterTopic(COPY, brief));
+    setClocks(Duration.ofDays(60));
+    write(5, 1);
+    shop.run(5);
+    done(new Operation.SeekGroup(COPY, GROUP, shop.world.wallMillis() + 60 * 86_400_000L));
+    setClocks(Duration.ZERO);
+    write(5, 1);
+
+    assertThat(read(15).start()).isEqualTo(15);
+    assertThat(place().offset()).isEqualTo(15);
+  }
+
+  private void setClocks(Duration skew) {
+    shop.cluster.nodes().forEach(node -> node.machine().skewWallClock(skew.toMillis()));
+    shop.run(200);
+  }
+
   @Test
   void aReadWaitsForTheNextMessage() {
     List<Result> answers = new ArrayList<>();
