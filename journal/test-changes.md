@@ -1452,3 +1452,4 @@ No second reader has seen these:
 ## A busy ledger
 
 - `FullLedgerTest.besideALargeKeyThatStaysSplit` and `RepeatedSalesTest.aSaleIsNoticedInALaneThatHasOnlyJustOpened` have lost their marks. `andOnMostSeeds`, which wanted 50 ms on three of five seeds, is now `andOnOtherSeeds`, and wants it on all five. Loads, seeds and limits are unchanged.
+  **Second reader:** Stricter. Two marks are gone, and the five seeds are the same. Each must now pass all three assertions, where two could miss the 50 ms.
