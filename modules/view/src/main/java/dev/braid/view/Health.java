@@ -84,6 +84,7 @@ public record Health(
     now.reports.forEach(report -> checkClock(report, problems));
     problems.addAll(notices(now, true));
     problems.addAll(PartitionNotes.problems(now));
+    problems.addAll(StuckNotes.problems(now));
 
     Status status = problems.isEmpty() ? Status.HEALTHY : Status.DEGRADED;
     if (!isFounded || logs.stream().anyMatch(log -> log.leader == null)) {
@@ -94,15 +95,18 @@ public record Health(
     return new Health(status, problems, notes, nodes, logs);
   }
 
-  /** A node that stays down is replaced and then unlisted, so the cluster is well without it. */
+  /**
+   * For a step of a roll. A node that stays down is replaced and then unlisted, so the cluster is
+   * well without it. And no group's stuck message may hold up an upgrade.
+   */
   public Health expecting(int node) {
-    if (nodes.stream().anyMatch(it -> it.id() == node && it.storedBytes() != null)) {
-      return this;
+    List<String> left = new ArrayList<>(problems);
+    left.removeIf(StuckNotes::isOfAGroup);
+    if (nodes.stream().noneMatch(it -> it.id() == node && it.storedBytes() != null)) {
+      left.add("node " + node + " is not running in this cluster");
     }
-    List<String> more = new ArrayList<>(problems);
-    more.add("node " + node + " is not running in this cluster");
-    return new Health(
-        status == Status.HEALTHY ? Status.DEGRADED : status, more, notes, nodes, logs);
+    Status served = left.isEmpty() ? Status.HEALTHY : Status.DEGRADED;
+    return new Health(status == Status.UNAVAILABLE ? status : served, left, notes, nodes, logs);
   }
 
   public String text() {

@@ -17,9 +17,39 @@ final class StuckNotes {
   private static final Comparator<StuckMessage> BY_HARM =
       Comparator.comparing(StuckMessage::holdsUpChildren).thenComparing(StuckMessage::seconds);
 
+  private static final String HOLDS_UP_LANES = "has whole lanes that wait for a stuck message";
+
+  private interface StuckGroup {
+    void accept(TopicInfo topic, GroupInfo group, List<StuckMessage> all);
+  }
+
   private StuckNotes() {}
 
+  /** Those groups in which whole lanes wait, and will until an operator acts or the cause ends. */
+  static List<String> problems(Snapshot now) {
+    List<String> problems = new ArrayList<>();
+    forEachGroup(
+        now,
+        (topic, group, all) -> {
+          if (!group.passesStuck() && all.stream().anyMatch(StuckMessage::holdsUpChildren)) {
+            problems.add(
+                "group %s of topic %s %s".formatted(group.name(), topic.name(), HOLDS_UP_LANES));
+          }
+        });
+    return problems;
+  }
+
+  static boolean isOfAGroup(String problem) {
+    return problem.endsWith(HOLDS_UP_LANES);
+  }
+
   static List<String> of(Snapshot now) {
+    List<String> notes = new ArrayList<>();
+    forEachGroup(now, (topic, group, all) -> describe(topic, group, all, notes));
+    return notes;
+  }
+
+  private static void forEachGroup(Snapshot now, StuckGroup action) {
     Map<Integer, List<StuckMessage>> byGroup = new HashMap<>();
     for (OfLane lane : now.activities()) {
       for (OfCursor cursor : lane.cursors()) {
@@ -30,13 +60,11 @@ final class StuckNotes {
         }
       }
     }
-    List<String> notes = new ArrayList<>();
     for (TopicInfo topic : now.topics(null)) {
       now.groupsOf(topic)
           .filter(group -> byGroup.containsKey(group.id()))
-          .forEach(group -> describe(topic, group, byGroup.get(group.id()), notes));
+          .forEach(group -> action.accept(topic, group, byGroup.get(group.id())));
     }
-    return notes;
   }
 
   private static void describe(

@@ -115,9 +115,13 @@ class PoisonIT {
     send("passed", "12");
     send("behind", "13");
     Wait.until(
-        () -> assertThat(braid("cluster health")).contains(id, "braid group pass pay ledger"));
+        () ->
+            assertThat(refusal("cluster health"))
+                .contains(id, "whole lanes that wait", "braid group pass pay ledger"));
+    Wait.until(() -> assertThat(braid("cluster health --node 1")).contains(id));
 
     braid("group pass pay ledger");
+    Wait.until(() -> assertThat(braid("cluster health")).contains(id));
     awaitBooked("behind", "13");
     awaitStates("passed", "stuck", "waiting");
     fixed = true;

@@ -133,7 +133,7 @@ final class ClusterCommand {
       @Option(
               names = "--node",
               paramLabel = "ID",
-              description = "Also require that this node is running, as after its restart.")
+              description = "After its restart: requires that it runs, and ignores stuck groups.")
           Integer node,
       @Mixin ClusterOptions cluster) {
     Health found = cluster.ask(admin -> Health.check(admin, cluster.seeds()));
