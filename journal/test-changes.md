@@ -1453,3 +1453,7 @@ No second reader has seen these:
 
 - `FullLedgerTest.besideALargeKeyThatStaysSplit` and `RepeatedSalesTest.aSaleIsNoticedInALaneThatHasOnlyJustOpened` have lost their marks. `andOnMostSeeds`, which wanted 50 ms on three of five seeds, is now `andOnOtherSeeds`, and wants it on all five. Loads, seeds and limits are unchanged.
   **Second reader:** Stricter. Two marks are gone, and the five seeds are the same. Each must now pass all three assertions, where two could miss the 50 ms.
+
+## Health and stuck parents
+
+- `PoisonIT` and `PageTest` wanted a healthy cluster while a lane's children waited for a stuck message. Health now fails then, so they want that failure and its cause, and a healthy cluster once the wait has ended. `PoisonIT` also wants `health --node` to pass meanwhile. Both now check each message's state too.

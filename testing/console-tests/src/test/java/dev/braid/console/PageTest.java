@@ -64,7 +64,10 @@ class PageTest {
       record(shop, "created");
 
       shop.sale(true);
-      until(() -> assertThat(page.text(".callout.SPLIT")).contains("split", "messages a second"));
+      until(
+          () ->
+              assertThat(page.text(".callout.SPLIT"))
+                  .contains("split", "messages a second", Shop.SELLER));
       until(() -> assertThat(page.text("#keys tbody tr:first-child")).contains(Shop.SELLER));
       record(shop, "authorised");
       record(shop, "captured");
@@ -99,6 +102,7 @@ class PageTest {
     page.trace(Shop.SELLER, ORDER);
     until(() -> assertThat(page.texts("#trace code")).isEqualTo(events));
     assertThat(page.texts("#trace td:nth-child(2)").stream().distinct()).hasSizeGreaterThan(2);
+    assertThat(page.text("#trace")).contains("audit", "handled", "waiting");
     until(() -> assertThat(page.texts("#braid .message")).isNotEmpty());
     page.photograph("sale");
   }
@@ -111,6 +115,9 @@ class PageTest {
     page.photograph("groups");
 
     page.click("nav [href='#brokers']");
+    until(() -> assertThat(page.text("[data-page=brokers]")).contains("whole lanes that wait"));
+    assertThat(page.text("#health")).contains("degraded");
+    auditIsStuck = false;
     until(() -> assertThat(page.text("#health")).contains("healthy"));
     cluster.node(3).kill();
     until(() -> assertThat(page.text("[data-page=brokers]")).contains("node 3 does not answer"));
