@@ -45,6 +45,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A boundary between a log and its node](log-boundary.md)
 - [What limits `bulk`](bulk-limits.md)
 - [Checkpoints](checkpoints.md): encoding them off the loop, and other work that grew with topics and lanes
+- [Compression](compression.md): closed segments, by the compactor; and where a replica's other writes come from
 - [Cheaper syncs: filler ahead of small entries](cheaper-syncs.md)
 - [A restart that counts as a pause](resuming.md): built and modelled, and why it is not in the product
 - [An offset names its history](history-stamps.md), so that nothing more is lost after a rollback

@@ -1441,6 +1441,15 @@ No second reader has seen these:
 - One case each in `ArchiveIT` and `MirrorIT` gained a sub-key header among its topic's settings. `TlsNetworkTest`'s loaded loop is now expected to have a `braid-front` thread. **Second reader:** The first two are stricter: the same comparisons now cover one more setting. The third is as strict: its frames, order and closes are judged as before, and only the thread that reads them has changed.
 - `FullLedgerTest.besideALargeKeyThatStaysSplit` failed on its own seed, with 53.8 ms. It is now marked with [an open bug](bugs/sale-rises-on-a-busy-worker.md), which ca96e622 also shows, and accepts a worst second under 70 ms. Its load, seed and limits are unchanged. A new unmarked case wants 50 ms on three of five other seeds. **Second reader:** **Weaker, and the system was not fixed.** On its own seed, 50 to 70 ms now passes, and its check of busy workers is then skipped. The new case makes that check on five seeds, but two of them may be late by any amount. It would usually pass if three seeds in ten were late. So the two are not as strict as the old one. The bug showed on one seed of 30 before and on three after, which is too few to show or rule out a regression.
 
+## Compression
+
+Many tests fill disks with values of zeros, or find a message in a file's bytes. [Compression](compression.md) would have left them nothing to test. No assertion or limit changed.
+
+- A scripted simulation's values are now noise after their number, and of the same sizes. One seed in five has such values, and the others keep their zeros, and compress after 1 ms to 4 s.
+- `Copies`, `DeletedInOpenSegmentTest`, `HoleTest`, `MisplacedIndexTest` and `RepairDuringMergeTest` look for messages inside frames of zstd too (`PlainBytes`).
+- `RepairsFillTheDiskIT` and `RetainedDataIT` send random values. `FaultsIT` compresses sooner than by default. `SeedsTest` also wants a segment that was compressed, and one that was left alone.
+- `FalseHealthIT`, the case `quota` of `small-reasons.sh`, and five scripts in `testing/repro` put compression off for an hour, since they name a plain file or fill a disk with text. `repair-during-merge.sh` prints the disks' files in place of a count that it did not judge.
+
 ## Confirmed rows, and others
 
 - Confirmed rows: the new fault `LATE_COPIES` deals the random seeds anew. `ClonedProducerTest`'s mutant follows its method into `SendQueue`. `LoneWorkerIT` is unmarked. **Second reader:** The seeds keep every fault and judge, and gain one fault and one planted bug, so they are as strict in kind; but no old seed's run is repeated. `LATE_COPIES` is no single fault, like `LATE_REPAIR`, so promise 5 is not judged under it. The mutant is as strict: it has the same body, and wants the same failure. `LoneWorkerIT` is stricter, since 20,000 lanes must now pass.

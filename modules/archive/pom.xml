@@ -7,7 +7,7 @@
   <properties><aws.version>2.59.7</aws.version></properties>
   <dependencies>
     <dependency><groupId>dev.braid</groupId><artifactId>braid-history</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId><version>1.5.7-17</version></dependency>
+    <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId><artifactId>s3</artifactId><version>${aws.version}</version>
       <exclusions>

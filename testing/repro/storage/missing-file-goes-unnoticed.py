@@ -5,7 +5,7 @@ import glob
 
 from rig import *
 
-flags = ("--segment-bytes", "1MiB")
+flags = ("--segment-bytes", "1MiB", "--compress-after-millis", 3_600_000)
 found(3, *flags)
 must("topic", "create", "payments", "--lanes", 1, "--splitting", "off")
 must("produce", "payments", "--json", text=lines(1, 10_000, 300))

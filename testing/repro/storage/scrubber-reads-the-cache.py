@@ -17,7 +17,7 @@ def damage(n):
         os.pwrite(device.fileno(), bytes(4096), block * 4096)
         if CONTROL: os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
-flags = ("--segment-bytes", "1MiB")
+flags = ("--segment-bytes", "1MiB", "--compress-after-millis", 3_600_000)
 for n in (1, 2, 3):
     sh(f"cd {WORK} && truncate -s 1500M {n}.image && mkfs.ext4 -q -m0 -b 4096 {n}.image && mkdir {n}")
     mount(n); mounts.append(f"{WORK}/{n}")

@@ -32,7 +32,7 @@ quota() {
   shim QUOTA
   for n in 1 2 3; do
     { mkdir $n && mount -t tmpfs -o size=96m disk $n; } || give_up "no mount"
-    LD_PRELOAD=$work/shim.so start $n --format 3 --segment-bytes 2MiB --disk-reserve-bytes 16MiB
+    LD_PRELOAD=$work/shim.so start $n --format 3 --segment-bytes 2MiB --disk-reserve-bytes 16MiB --compress-after-millis 3600000
   done
   for topic in big small; do ask topic create $topic --timeout 90s || give_up "no topic"; done
   echo early | ask produce small --key k || give_up "no send"

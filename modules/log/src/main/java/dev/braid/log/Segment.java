@@ -1,5 +1,6 @@
 package dev.braid.log;
 
+import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.port.Files;
 import java.util.HexFormat;
 import java.util.List;
@@ -17,6 +18,8 @@ import java.util.zip.CRC32C;
  *
  * @param span how many segment numbers it stands for: a power of two that divides {@code number}.
  *     So of any two replicas' segments, either one lies within the other or they do not overlap.
+ * @param compressed whether it is compacted into a {@code CompressedFile}. Its size and checksum
+ *     are then those of that file, and its index gives places in the plain bytes.
  */
 public record Segment(
     int number,
@@ -25,9 +28,24 @@ public record Segment(
     long logBytes,
     int logChecksum,
     long indexBytes,
-    int indexChecksum) {
+    int indexChecksum,
+    @Since(Segment.COMPRESSED_FORMAT) boolean compressed) {
+  public static final int COMPRESSED_FORMAT = 6;
+
   private static final Pattern INDEX_FILE =
-      Pattern.compile("0(\\d{9})(?:-(\\d{1,9})-([0-9a-f]{8}))?\\.index");
+      Pattern.compile("0(\\d{9})(?:-(\\d{1,9})-([0-9a-f]{8})(?:-zstd-([0-9a-f]{8}))?)?\\.index");
+
+  /** One that is not compressed. */
+  public Segment(
+      int number,
+      int span,
+      boolean compacted,
+      long logBytes,
+      int logChecksum,
+      long indexBytes,
+      int indexChecksum) {
+    this(number, span, compacted, logBytes, logChecksum, indexBytes, indexChecksum, false);
+  }
 
   /** A file, and what it must hold. */
   public record Part(int segment, String name, long bytes, int checksum) {
@@ -88,8 +106,10 @@ public record Segment(
     boolean compacted = name.group(2) != null;
     int span = compacted ? Integer.parseInt(name.group(2)) : 1;
     int checksum = compacted ? HexFormat.fromHexDigits(name.group(3)) : 0;
-    return new Segment(
-        Integer.parseInt(name.group(1)), span, compacted, 0, 0, indexBytes, checksum);
+    boolean compressed = name.group(4) != null;
+    int logChecksum = compressed ? HexFormat.fromHexDigits(name.group(4)) : 0;
+    int number = Integer.parseInt(name.group(1));
+    return new Segment(number, span, compacted, 0, logChecksum, indexBytes, checksum, compressed);
   }
 
   private static String stem(int number) {
@@ -114,11 +134,16 @@ public record Segment(
     return stem() + ".index";
   }
 
-  /** A compacted segment is named after its contents, so that a name never changes its meaning. */
+  /**
+   * A compacted segment is named after its contents, so that a name never changes its meaning. Its
+   * index settles the plain bytes, but two versions of zstd may compress those differently.
+   */
   private String stem() {
-    return compacted
-        ? stem(number) + "-" + span + "-" + HexFormat.of().toHexDigits(indexChecksum)
-        : stem(number);
+    if (!compacted) {
+      return stem(number);
+    }
+    String plain = stem(number) + "-" + span + "-" + HexFormat.of().toHexDigits(indexChecksum);
+    return compressed ? plain + "-zstd-" + HexFormat.of().toHexDigits(logChecksum) : plain;
   }
 
   public List<Part> parts() {

@@ -9,6 +9,7 @@ import dev.braid.protocol.port.Files;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import dev.braid.sim.check.Marker;
+import dev.braid.sim.check.PlainBytes;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimProducer;
@@ -62,7 +63,7 @@ class DeletedInOpenSegmentTest {
     BitSet found = new BitSet();
     for (String folder : disk.folders()) {
       Files files = (Files) disk.open(folder);
-      files.list().forEach(it -> Marker.find(files.readAll(it).get(), SECRETS, found::set));
+      files.list().forEach(it -> Marker.find(PlainBytes.of(files, it).get(), SECRETS, found::set));
     }
     return found.cardinality();
   }

@@ -162,6 +162,30 @@ class ExportTest {
     assertThatAllAreGiven();
   }
 
+  @Test
+  void compressedSegmentsNeedNoCheckpointAndDamageCostsOnlyItsBlock() {
+    start(World.scripted(), 3, 1, FIXED);
+    cluster.history().setNoise(0);
+    send(1_000);
+    world.runFor(70 * SECOND);
+    stop();
+    String folder = laneFolder();
+    assertThat(
+            diskOf(nodes(0).getFirst())
+                .damage(
+                    Damage.FLIPPED_BIT,
+                    (in, file) -> in.equals(folder) && file.matches("0+2-1-.*-zstd-.*\\.log")))
+        .isTrue();
+
+    assertThat(export(nodes(0)).missing()).singleElement().asString().contains("damaged");
+    assertThat(exported).hasSizeBetween(850, 999);
+    assertThat(lacks(export(nodes(0, 1)))).isEmpty();
+    assertThatAllAreGiven();
+    delete("checkpoint");
+    export(nodes(0));
+    assertThat(exported).hasSizeBetween(700, 999);
+  }
+
   /** The fourth segment's index is the only link to the three before it. */
   @Test
   void aLostIndexHidesNoOtherSegment() {

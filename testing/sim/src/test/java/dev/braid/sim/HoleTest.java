@@ -15,6 +15,7 @@ import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
 import dev.braid.sim.check.Marker;
+import dev.braid.sim.check.PlainBytes;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
@@ -151,7 +152,7 @@ class HoleTest {
   private BitSet messagesOn(SimNode node) {
     BitSet found = new BitSet();
     Files files = (Files) folderOn(node);
-    files.list().forEach(it -> Marker.find(files.readAll(it).get(), 1_000, found::set));
+    files.list().forEach(it -> Marker.find(PlainBytes.of(files, it).get(), 1_000, found::set));
     return found;
   }
 }

@@ -11,6 +11,7 @@ import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Files;
 import dev.braid.protocol.port.Folder;
 import dev.braid.sim.check.Marker;
+import dev.braid.sim.check.PlainBytes;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -74,7 +75,7 @@ class MisplacedIndexTest {
     BitSet found = new BitSet();
     for (int log = 1; log <= 3; log++) {
       Files files = (Files) folderOf(log);
-      files.list().forEach(it -> Marker.find(files.readAll(it).get(), MESSAGES, found::set));
+      files.list().forEach(it -> Marker.find(PlainBytes.of(files, it).get(), MESSAGES, found::set));
     }
     return found.cardinality();
   }

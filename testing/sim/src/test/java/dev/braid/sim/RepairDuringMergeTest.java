@@ -14,6 +14,7 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Files;
 import dev.braid.sim.check.Marker;
+import dev.braid.sim.check.PlainBytes;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimGroup;
@@ -174,7 +175,7 @@ class RepairDuringMergeTest {
     for (SimNode node : nodes) {
       Files files = (Files) node.machine().disk().open(folderOn(node));
       for (String file : files.list()) {
-        Marker.find(files.readAll(file).orElseThrow(), Integer.MAX_VALUE, found::set);
+        Marker.find(PlainBytes.of(files, file).orElseThrow(), Integer.MAX_VALUE, found::set);
       }
     }
     return found.cardinality();

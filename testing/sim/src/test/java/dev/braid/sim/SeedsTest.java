@@ -63,6 +63,7 @@ class SeedsTest {
         .contains("lane.retired", "lane.trimmed", "node destroyed")
         .contains("log.lead_declined", "log.term_learned_on_trial", "log.witness_gone")
         .contains("log.segment_rewritten", "log.segments_deleted", "log.segments_merged")
+        .contains("log.segment_compressed", "log.segment_left_alone")
         .contains("named.duplicate", "named.transferred", "named.wrong_range")
         .contains("node.replica_dropped", "seal.merge", "seal.move", "seal.split")
         .contains("seal.reservation_late", "seal.reservation_resolved_late");

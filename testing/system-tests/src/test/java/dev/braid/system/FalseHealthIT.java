@@ -133,7 +133,9 @@ class FalseHealthIT {
 
   /** Then starts a group, and counts what it is given. */
   private AtomicInteger damageASegmentOn(List<Integer> victims) throws IOException {
-    cluster.start(3, Map.of("segment-bytes", "1MiB", "cache-bytes", "1MiB"));
+    cluster.start(
+        3,
+        Map.of("segment-bytes", "1MiB", "cache-bytes", "1MiB", "compress-after-millis", "3600000"));
     cluster.admin.createTopic("pay", 1, TopicSettings.DEFAULT.withSplitting(false));
     Producer producer = cluster.braid.producer("pay");
     for (int i = 0; i < MESSAGES; i++) {

@@ -22,8 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
  * is up, and every test ends with a check of its whole history.
  */
 class FaultsIT {
-  /** Small segments, so that a few seconds bring checkpoints and the copying of whole files. */
-  private static final Map<String, String> SMALL = Map.of("segment-bytes", "512KiB");
+  /** Small segments, so that a few seconds bring checkpoints, compression and copies of files. */
+  private static final Map<String, String> SMALL =
+      Map.of("segment-bytes", "512KiB", "compress-after-millis", "1000");
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
   private Load load;

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -106,12 +107,18 @@ class RepairsFillTheDiskIT {
           .flatMap(
               i ->
                   Stream.of(
-                      orders.send(Message.of("o" + i, "", new byte[14_000])),
-                      clicks.send(Message.of("c" + i, "", new byte[6_000]))))
+                      orders.send(Message.of("o" + i, "", noise(14_000))),
+                      clicks.send(Message.of("c" + i, "", noise(6_000)))))
           .toList()
           .forEach(CompletableFuture::join);
       Wait.millis(30);
     }
+  }
+
+  private static byte[] noise(int length) {
+    byte[] value = new byte[length];
+    ThreadLocalRandom.current().nextBytes(value);
+    return value;
   }
 
   private static long freeBytes(LocalNode node) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -83,7 +84,9 @@ class RetainedDataIT {
         var _ = audit.send(Message.of("a" + i, "", new byte[16]));
       }
       window.acquire();
-      byte[] value = ByteBuffer.allocate(VALUE_BYTES).putInt(i).array();
+      byte[] value = new byte[VALUE_BYTES];
+      ThreadLocalRandom.current().nextBytes(value);
+      ByteBuffer.wrap(value).putInt(i);
       var _ =
           producer.send(Message.of("m" + i, "", value)).whenComplete((_, _) -> window.release());
     }

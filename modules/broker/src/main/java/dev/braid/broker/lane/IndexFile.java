@@ -148,7 +148,10 @@ public final class IndexFile {
     }
     long blocksAt = (long) row.nodeAt + row.nodeBytes;
     return new StoredRun(
-        node, segment.logFile(), number -> block(row.lane, node.run, blocksAt, number));
+        node,
+        segment.logFile(),
+        segment.compressed(),
+        number -> block(row.lane, node.run, blocksAt, number));
   }
 
   private byte[] block(long lane, Run.Summary run, long blocksAt, int number) {

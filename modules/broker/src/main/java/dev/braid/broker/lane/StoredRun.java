@@ -8,7 +8,8 @@ import java.util.function.IntFunction;
  *
  * @param blocks by number. It may read the disk, and throw {@link UnreadableException}
  */
-public record StoredRun(IndexFile.Node node, String logFile, IntFunction<byte[]> blocks) {
+public record StoredRun(
+    IndexFile.Node node, String logFile, boolean compressed, IntFunction<byte[]> blocks) {
   /** The blocks in memory that cover a range of a run's offsets. */
   public static StoredRun of(Run run, long from, long to) {
     Run.Summary summary = run.summary();
@@ -19,6 +20,7 @@ public record StoredRun(IndexFile.Node node, String logFile, IntFunction<byte[]>
     return new StoredRun(
         new IndexFile.Node(summary, List.of()),
         run.logFile(),
+        false,
         number -> blocks.get(number - first));
   }
 

@@ -261,7 +261,14 @@ final class LaneLog implements StateMachine, CheckedLog {
   private Compactor compactor() {
     if (compactor == null) {
       compactor =
-          new Compactor(replica, lanes, rewrites, node.loop(), node.settings().log(), node.marks());
+          new Compactor(
+              replica,
+              lanes,
+              rewrites,
+              node.loop(),
+              node.settings().log(),
+              node.marks(),
+              node.format());
       compactor.anticipate(ofPeer);
     }
     return compactor;

@@ -4,6 +4,7 @@ import dev.braid.broker.lane.IndexFile;
 import dev.braid.log.Segment;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Archive;
+import dev.braid.log.store.Compressor;
 import dev.braid.log.store.Swap;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Files;
@@ -30,7 +31,23 @@ final class Compaction {
   private static final String INDEX_DRAFT = "compacted.index.draft";
 
   /** The segments to replace, which lie in the {@code span} numbers from {@code number}. */
-  record Plan(int number, int span, List<Segment> sources) {}
+  record Plan(int number, int span, List<Segment> sources, Compression compression) {}
+
+  enum Compression {
+    /** The cluster's format has none. */
+    NEVER,
+    IF_IT_SHRINKS,
+    /** It is all that there is to gain, so bytes that do not shrink are left alone. */
+    ONLY_AIM
+  }
+
+  enum Outcome {
+    REPLACED,
+    LEFT_ALONE,
+    FAILED
+  }
+
+  private record Survey(List<List<IndexFile.Row>> tables, boolean compress) {}
 
   private final Replica replica;
   private final Archive archive;
@@ -38,12 +55,12 @@ final class Compaction {
   private final Loop loop;
   private final long bytesPerSecond;
   private final Plan plan;
-  private final Consumer<Boolean> done;
+  private final Consumer<Outcome> done;
   private SegmentRewrite rewrite;
   private long written;
 
   /** It never calls back if the archive is stopped first. */
-  Compaction(Replica replica, Loop loop, long bytesPerSecond, Plan plan, Consumer<Boolean> done) {
+  Compaction(Replica replica, Loop loop, long bytesPerSecond, Plan plan, Consumer<Outcome> done) {
     this.replica = replica;
     this.archive = replica.archive();
     this.folder = archive.folder();
@@ -55,19 +72,35 @@ final class Compaction {
 
   void start(Predicate<IndexFile.Row> isRetained) {
     read(
-        files -> plan.sources.stream().map(it -> new IndexFile(files, it).rows()).toList(),
-        tables -> {
+        this::survey,
+        survey -> {
           SequencedMap<Segment, List<IndexFile.Row>> kept = new LinkedHashMap<>();
-          for (int i = 0; i < tables.size(); i++) {
-            kept.put(plan.sources.get(i), tables.get(i).stream().filter(isRetained).toList());
+          for (int i = 0; i < survey.tables.size(); i++) {
+            kept.put(
+                plan.sources.get(i), survey.tables.get(i).stream().filter(isRetained).toList());
           }
-          if (kept.values().stream().allMatch(List::isEmpty)) {
-            archive.drop(plan.sources, done);
+          if (plan.compression == Compression.ONLY_AIM && !survey.compress) {
+            done.accept(Outcome.LEFT_ALONE);
+          } else if (kept.values().stream().allMatch(List::isEmpty)) {
+            archive.drop(plan.sources, this::onSwapped);
           } else {
-            rewrite = new SegmentRewrite(plan.number, plan.span, kept);
+            rewrite = new SegmentRewrite(plan.number, plan.span, kept, survey.compress);
             copyNext();
           }
         });
+  }
+
+  /** What was compressed stays so, or a rewrite could take more room than it frees. */
+  private Survey survey(Files files) {
+    return new Survey(
+        plan.sources.stream().map(it -> new IndexFile(files, it).rows()).toList(),
+        plan.compression != Compression.NEVER
+            && plan.sources.stream()
+                .anyMatch(it -> it.compressed() || Compressor.shrinks(files, it)));
+  }
+
+  private void onSwapped(boolean replaced) {
+    done.accept(replaced ? Outcome.REPLACED : Outcome.FAILED);
   }
 
   private void copyNext() {
@@ -81,19 +114,28 @@ final class Compaction {
     read(
         rewrite::nextStep,
         step -> {
-          byte[] records = step.records();
-          folder.write(LOG_DRAFT, written, records);
-          written += records.length;
-          long cost = Math.max(records.length, step.bytesRead() / READS_PER_WRITE);
-          long nextAt = beganAt + cost * Clock.SECOND / bytesPerSecond;
-          Runnable next = () -> loop.schedule(Math.max(0, nextAt - loop.nanos()), this::copyNext);
+          byte[] stored = step.stored();
+          folder.write(LOG_DRAFT, written, stored);
+          written += stored.length;
+          long cost = Math.max(stored.length, step.bytesRead() / READS_PER_WRITE);
+          Runnable next = () -> loop.schedule(restNanos(beganAt, cost), this::copyNext);
           // Small and frequent syncs, so that the log's own never queue behind a large one.
-          if (written / SYNC_BYTES > (written - records.length) / SYNC_BYTES) {
+          if (written / SYNC_BYTES > (written - stored.length) / SYNC_BYTES) {
             folder.sync(next);
           } else {
             next.run();
           }
         });
+  }
+
+  /**
+   * Nothing waits for compression. So it also rests for as long as its step took, which is longer
+   * whenever commits keep the disk or the cores busy.
+   */
+  private long restNanos(long beganAt, long costBytes) {
+    long took = loop.nanos() - beganAt;
+    long least = plan.compression == Compression.ONLY_AIM ? took : 0;
+    return Math.max(least, costBytes * Clock.SECOND / bytesPerSecond - took);
   }
 
   private void install(SegmentRewrite.Result result) {
@@ -108,7 +150,7 @@ final class Compaction {
     folder.sync(
         () -> {
           if (!archive.isStopped()) {
-            swap.commit(done);
+            swap.commit(this::onSwapped);
           }
         });
   }
@@ -124,7 +166,7 @@ final class Compaction {
             then.accept(value);
           } else {
             folder.delete(LOG_DRAFT);
-            done.accept(false);
+            done.accept(Outcome.FAILED);
           }
         });
   }

@@ -3,6 +3,7 @@ package dev.braid.broker.storage;
 import dev.braid.broker.lane.IndexFile;
 import dev.braid.broker.lane.Lane;
 import dev.braid.broker.lane.Lanes;
+import dev.braid.broker.storage.Compaction.Compression;
 import dev.braid.log.DiskSpace;
 import dev.braid.log.LogSettings;
 import dev.braid.log.Marks;
@@ -10,6 +11,7 @@ import dev.braid.log.Segment;
 import dev.braid.log.replica.Replica;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.RewriteBudget;
+import dev.braid.protocol.codec.ClusterFormat;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
 import java.util.ArrayDeque;
@@ -19,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 
@@ -31,6 +34,7 @@ import java.util.SequencedSet;
  *   <li>One with some is rewritten, if the rest have not followed within a grace period.
  *   <li>So is one that is nearly all commands, of which a checkpoint has the effects.
  *   <li>Small neighbours are merged, so that the number of segments follows the bytes retained.
+ *   <li>When there is nothing else to do, one whose bytes shrink is rewritten to compress them.
  * </ul>
  */
 public final class Compactor {
@@ -67,8 +71,8 @@ public final class Compactor {
   /** A segment is nearly all commands if its records are less than this fraction of it. */
   private static final int RECORDS_DIVISOR = 8;
 
-  /** Up to this fraction of a full segment, commands are left for a merge to take out. */
-  private static final int COMMANDS_DIVISOR = 64;
+  /** Up to this fraction of a full segment, commands and compression are left to a merge. */
+  private static final int SMALL_DIVISOR = 64;
 
   /** Copies whose sources are yet to be deleted may take this part of the free space. */
   private static final int UNFREED_DIVISOR = 8;
@@ -84,6 +88,9 @@ public final class Compactor {
     /** All that is no record, if that is worth a rewrite by itself; or 0. */
     long commandBytes;
 
+    /** Whether its bytes have been found not to shrink. */
+    boolean leftAlone;
+
     Usage(long seenAt) {
       this.seenAt = seenAt;
     }
@@ -96,6 +103,7 @@ public final class Compactor {
   private final Loop loop;
   private final LogSettings settings;
   private final Marks marks;
+  private final ClusterFormat format;
   private final Audit audit;
   private final long graceNanos;
   private final Map<Segment, Usage> usages = new LinkedHashMap<>();
@@ -123,7 +131,9 @@ public final class Compactor {
       RewriteBudget budget,
       Loop loop,
       LogSettings settings,
-      Marks marks) {
+      Marks marks,
+      ClusterFormat format) {
+    this.format = format;
     this.replica = replica;
     this.archive = replica.archive();
     this.lanes = lanes;
@@ -260,7 +270,7 @@ public final class Compactor {
     boolean isWorthIt =
         !segment.compacted()
             && recordBytes < segment.logBytes() / RECORDS_DIVISOR
-            && segment.logBytes() > settings.segmentBytes() / COMMANDS_DIVISOR;
+            && segment.logBytes() > settings.segmentBytes() / SMALL_DIVISOR;
     return isWorthIt ? segment.logBytes() - recordBytes : 0;
   }
 
@@ -309,7 +319,7 @@ public final class Compactor {
         || unfreedBytes > space.freeBytes() / UNFREED_DIVISOR) {
       return;
     }
-    Optional<Compaction.Plan> plan = planRewrite().or(this::planMerge);
+    Optional<Compaction.Plan> plan = planRewrite().or(this::planMerge).or(this::planCompression);
     if (plan.isPresent()) {
       long bytes = plan.get().sources().stream().mapToLong(this::copyBytes).sum();
       loan = budget.borrow(archive, bytes).orElse(null);
@@ -329,10 +339,19 @@ public final class Compactor {
     }
   }
 
-  private void onCompacted(Compaction.Plan plan, boolean replaced) {
+  private void onCompacted(Compaction.Plan plan, Compaction.Outcome outcome) {
     compacting = false;
     loan.repay();
-    if (replaced) {
+    if (outcome == Compaction.Outcome.LEFT_ALONE) {
+      marks.hit("log.segment_left_alone");
+      plan.sources().stream()
+          .map(usages::get)
+          .filter(Objects::nonNull)
+          .forEach(it -> it.leftAlone = true);
+    } else if (outcome == Compaction.Outcome.REPLACED
+        && plan.compression() == Compression.ONLY_AIM) {
+      marks.hit("log.segment_compressed");
+    } else if (outcome == Compaction.Outcome.REPLACED) {
       marks.hit(plan.sources().size() > 1 ? "log.segments_merged" : "log.segment_rewritten");
       if (ofPeer.index() > replica.appliedIndex()) {
         marks.hit("log.compacted_by_peer");
@@ -371,7 +390,31 @@ public final class Compactor {
                     (double) (it.getValue().garbageBytes + it.getValue().commandBytes)
                         / it.getValue().retainedBytes))
         .map(Map.Entry::getKey)
-        .map(it -> new Compaction.Plan(it.number(), it.span(), List.of(it)));
+        .map(it -> new Compaction.Plan(it.number(), it.span(), List.of(it), compression()));
+  }
+
+  private Compression compression() {
+    return format.get() < Segment.COMPRESSED_FORMAT ? Compression.NEVER : Compression.IF_IT_SHRINKS;
+  }
+
+  /** The newest goes first, since it will be kept longest. */
+  private Optional<Compaction.Plan> planCompression() {
+    long available = budget.availableBytes(space);
+    return segments.reversed().stream()
+        .filter(it -> !it.compressed() && compression() != Compression.NEVER)
+        .filter(it -> it.logBytes() > settings.segmentBytes() / SMALL_DIVISOR)
+        .filter(it -> mayBeCompressed(usages.get(it)) && copyBytes(it) <= available)
+        .findFirst()
+        .map(it -> new Compaction.Plan(it.number(), it.span(), List.of(it), Compression.ONLY_AIM));
+  }
+
+  /** One that has begun to expire will be deleted or rewritten anyway. */
+  private boolean mayBeCompressed(Usage usage) {
+    return !usage.stale
+        && !usage.leftAlone
+        && usage.retainedBytes > 0
+        && usage.garbageBytes == 0
+        && (loop.nanos() - usage.seenAt) / Clock.MILLISECOND >= settings.compressAfterMillis();
   }
 
   /** About the most that a copy takes: an item of an index is smaller than any record. */
@@ -391,12 +434,20 @@ public final class Compactor {
     return hasPassed(Math.min(DELETE_GRACE_NANOS, graceNanos), usage.seenAt);
   }
 
+  /** A merge is limited by these, since a small compressed file may hold any amount. */
+  private long plainBytes(Segment segment) {
+    Usage usage = usages.get(segment);
+    return segment.compressed()
+        ? usage.retainedBytes + usage.garbageBytes + segment.indexBytes()
+        : segment.bytes();
+  }
+
   private Optional<Compaction.Plan> planMerge() {
     long most = settings.segmentBytes() / MERGED_SIZE_DIVISOR;
     for (int i = 0; i + 1 < segments.size() && !space.isFull(); i++) {
       Segment first = segments.get(i);
       Segment second = segments.get(i + 1);
-      if (first.bytes() + second.bytes() > most) {
+      if (plainBytes(first) + plainBytes(second) > most) {
         continue;
       }
       int span = MERGE_RADIX;
@@ -406,12 +457,12 @@ public final class Compactor {
       int number = first.number() - first.number() % span;
       List<Segment> block = Segment.overlapping(segments, number, number + span);
       if (number + span <= archive.durable().nextSegment()
-          && Segment.bytesOf(block) <= most
+          && block.stream().mapToLong(this::plainBytes).sum() <= most
           && block.stream().mapToLong(Segment::indexBytes).sum() <= MERGED_INDEX_BYTES
           && block.stream()
               .map(usages::get)
               .allMatch(it -> !it.stale && loop.nanos() - it.seenAt > graceNanos)) {
-        return Optional.of(new Compaction.Plan(number, span, block));
+        return Optional.of(new Compaction.Plan(number, span, block, compression()));
       }
     }
     return Optional.empty();

@@ -61,7 +61,7 @@ public final class Scan {
   public Pages fromDisk(PageRequest request, Files files) {
     long end = select(request);
     String file = stored.logFile();
-    files.expectJumps(file);
+    RecordFile records = RecordFile.open(files, file, stored.compressed());
     byte[] span = new byte[0];
     for (int first = 0, next; first < items.size(); first = next) {
       next = endOfSpan(first);
@@ -70,7 +70,7 @@ public final class Scan {
       if (span.length < length) {
         span = new byte[Math.max(length, Math.min(2 * length, SPAN_BYTES))];
       }
-      if (!files.read(file, start, span, 0, length)) {
+      if (!records.read(start, span, length)) {
         throw new UnreadableException(run.segment(), file);
       }
       for (Item item : items.subList(first, next)) {

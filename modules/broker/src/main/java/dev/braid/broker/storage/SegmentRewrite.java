@@ -5,6 +5,7 @@ import dev.braid.broker.lane.Run;
 import dev.braid.broker.lane.StoredRun;
 import dev.braid.broker.lane.UnreadableException;
 import dev.braid.log.Segment;
+import dev.braid.log.store.Compressor;
 import dev.braid.protocol.codec.ByteWriter;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.model.Records;
@@ -12,6 +13,7 @@ import dev.braid.protocol.port.Files;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -19,13 +21,21 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
- * Makes the bytes of one compacted segment from chosen runs of others. Records keep their order in
- * the log, so each source is read once, front to back. Its steps run off the loop, one at a time,
- * and throw {@link UnreadableException}.
+ * Makes the bytes of one compacted segment from chosen runs of others. Each source is read once,
+ * front to back. Its steps run off the loop, one at a time, and throw {@link UnreadableException}.
  */
 final class SegmentRewrite {
   /** A step ends once it has read this much. */
   private static final int STEP_BYTES = 128 << 10;
+
+  /**
+   * A step that compresses reads more, and puts each lane's records together. Otherwise a reader of
+   * one lane would unpack those of all.
+   */
+  private static final int COMPRESSING_STEP_BYTES = 1 << 20;
+
+  /** A record that has been read and checked. */
+  private record Copy(int item, byte[] read, int at, int length) {}
 
   private final int number;
   private final int span;
@@ -33,6 +43,10 @@ final class SegmentRewrite {
   private final List<IndexFile.Content> runs = new ArrayList<>();
   private final CRC32C logChecksum = new CRC32C();
   private long logBytes;
+  private long plainBytes;
+
+  /** Null if the file is to be plain. */
+  private final Compressor compressor;
 
   private Segment source;
   private List<ByteBuffer> blocks = List.of();
@@ -42,7 +56,9 @@ final class SegmentRewrite {
 
   private int next;
 
-  SegmentRewrite(int number, int span, SequencedMap<Segment, List<IndexFile.Row>> sources) {
+  SegmentRewrite(
+      int number, int span, SequencedMap<Segment, List<IndexFile.Row>> sources, boolean compress) {
+    this.compressor = compress ? new Compressor() : null;
     this.number = number;
     this.span = span;
     this.sources = sources;
@@ -53,29 +69,41 @@ final class SegmentRewrite {
   }
 
   /**
-   * @param records the next part of the log file, which may be empty
+   * @param stored the next part of the log file, which may be empty
    */
-  record Step(byte[] records, long bytesRead) {}
+  record Step(byte[] stored, long bytesRead) {}
 
   Step nextStep(Files files) {
-    if (next == items.length) {
-      load(sources.pollFirstEntry(), files);
-      return new Step(new byte[0], (long) items.length * Run.ITEM_BYTES);
-    }
-    files.expectJumps(source.logFile());
     ByteWriter out = new ByteWriter();
-    long bytesRead = 0;
-    while (next < items.length && bytesRead < STEP_BYTES) {
-      bytesRead += Math.max(copyAdjacent(files, out), Scan.GAP_BYTES);
+    long bytesRead =
+        next == items.length ? load(sources.pollFirstEntry(), files) : copy(files, out);
+    if (compressor != null && !hasMoreRecords()) {
+      compressor.finish(out);
     }
-    byte[] records = out.finish();
-    logChecksum.update(records);
-    logBytes += records.length;
-    return new Step(records, bytesRead);
+    byte[] stored = out.finish();
+    logChecksum.update(stored);
+    logBytes += stored.length;
+    return new Step(stored, bytesRead);
   }
 
-  /** Copies the records that are worth reading in one call, and returns the length of that. */
-  private int copyAdjacent(Files files, ByteWriter out) {
+  /** Returns the cost of its reads, in bytes. */
+  private long copy(Files files, ByteWriter out) {
+    RecordFile file = RecordFile.open(files, source.logFile(), source.compressed());
+    List<Copy> copies = new ArrayList<>();
+    long bytesRead = 0;
+    int mostBytes = compressor == null ? STEP_BYTES : COMPRESSING_STEP_BYTES;
+    while (next < items.length && bytesRead < mostBytes) {
+      bytesRead += Math.max(readAdjacent(file, copies), Scan.GAP_BYTES);
+    }
+    if (compressor != null) {
+      copies.sort(Comparator.comparingInt(it -> (int) items[it.item]));
+    }
+    copies.forEach(it -> place(it, out));
+    return bytesRead;
+  }
+
+  /** Reads the records that are worth reading in one call, and returns the length of that. */
+  private int readAdjacent(RecordFile file, List<Copy> copies) {
     int start = field(next, Run.AT);
     int end = next + 1;
     while (end < items.length
@@ -84,25 +112,35 @@ final class SegmentRewrite {
       end++;
     }
     byte[] read = new byte[endOf(end - 1) - start];
-    require(files.read(source.logFile(), start, read, 0, read.length));
+    require(file.read(start, read, read.length));
     for (; next < end; next++) {
       int at = field(next, Run.AT) - start;
       int length = field(next, Run.LENGTH);
       require(
           Checksum.isStamped(read, at, length)
               && Records.checksum(read, at) == field(next, Run.CHECKSUM));
-      block(next)
-          .putInt(Run.itemAt((int) items[next]) + Run.AT, Math.toIntExact(logBytes + out.size()));
-      out.raw(read, at, length);
+      copies.add(new Copy(next, read, at, length));
     }
     return read.length;
+  }
+
+  private void place(Copy copy, ByteWriter out) {
+    block(copy.item)
+        .putInt(Run.itemAt((int) items[copy.item]) + Run.AT, Math.toIntExact(plainBytes));
+    plainBytes += copy.length;
+    if (compressor == null) {
+      out.raw(copy.read, copy.at, copy.length);
+    } else {
+      compressor.add(copy.read, copy.at, copy.length, out);
+    }
   }
 
   private int endOf(int item) {
     return field(item, Run.AT) + field(item, Run.LENGTH);
   }
 
-  private void load(Map.Entry<Segment, List<IndexFile.Row>> chosen, Files files) {
+  /** Returns how much of the index it read. */
+  private long load(Map.Entry<Segment, List<IndexFile.Row>> chosen, Files files) {
     source = chosen.getKey();
     blocks = new ArrayList<>();
     IndexFile index = new IndexFile(files, source);
@@ -125,6 +163,7 @@ final class SegmentRewrite {
       }
     }
     Arrays.sort(items);
+    return (long) items.length * Run.ITEM_BYTES;
   }
 
   private ByteBuffer block(int item) {
@@ -157,7 +196,8 @@ final class SegmentRewrite {
             logBytes,
             (int) logChecksum.getValue(),
             indexBytes,
-            (int) checksum.getValue());
+            (int) checksum.getValue(),
+            compressor != null);
     return new Result(segment, index);
   }
 }

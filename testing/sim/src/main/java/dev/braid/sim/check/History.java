@@ -28,6 +28,7 @@ public final class History {
   private final Map<Stream, Sent> latest = new HashMap<>();
   private final Map<Place, Sent> byPlace = new HashMap<>();
   private int pending;
+  private double noise = 1;
 
   public History(World world, int majority) {
     this.world = world;
@@ -36,7 +37,12 @@ public final class History {
 
   /** The next to be sent. Its value is unique, so that a copy shows on any disk, under any ID. */
   public Message nextMessage(String key, String subKey, int valueBytes) {
-    return Message.of(key, subKey, Marker.value(sends.size(), valueBytes));
+    return Message.of(key, subKey, Marker.value(sends.size(), valueBytes, noise));
+  }
+
+  /** The share of each value that does not compress. At first it is all, so values fill disks. */
+  public void setNoise(double share) {
+    noise = share;
   }
 
   public Sent send(String topic, MessageId id, Message message) {

@@ -1,6 +1,7 @@
 package dev.braid.sim.check;
 
 import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 
 /** Numbered values that can be found among a disk's bytes without knowing the disk's format. */
@@ -11,7 +12,15 @@ public final class Marker {
   private Marker() {}
 
   public static byte[] value(int number, int length) {
-    return ByteBuffer.allocate(Math.max(BYTES, length)).putLong(MAGIC).putInt(number).array();
+    return value(number, length, 0);
+  }
+
+  /** That share of what follows the number is noise, which does not compress. The rest is zeros. */
+  public static byte[] value(int number, int length, double noise) {
+    ByteBuffer value = ByteBuffer.allocate(Math.max(BYTES, length)).putLong(MAGIC).putInt(number);
+    byte[] random = new byte[(int) (noise * value.remaining())];
+    new SplittableRandom(number).nextBytes(random);
+    return value.put(random).array();
   }
 
   /** Reports each number below the limit whose value starts within the bytes. */

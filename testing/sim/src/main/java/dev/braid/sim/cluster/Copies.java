@@ -4,6 +4,7 @@ import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.port.Files;
 import dev.braid.sim.check.Marker;
+import dev.braid.sim.check.PlainBytes;
 import dev.braid.sim.check.Promise;
 import dev.braid.sim.check.Sent;
 import dev.braid.sim.world.SimDisk;
@@ -59,7 +60,7 @@ public record Copies(SimCluster cluster) {
     for (String folder : disk.folders()) {
       Files files = (Files) disk.open(folder);
       files.list().stream()
-          .flatMap(file -> files.readAll(file).stream())
+          .flatMap(file -> PlainBytes.of(files, file).stream())
           .forEach(it -> Marker.find(it, sends.size(), number -> found.add(sends.get(number))));
     }
     return found;

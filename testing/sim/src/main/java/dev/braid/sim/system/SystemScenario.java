@@ -73,9 +73,11 @@ public final class SystemScenario implements Target {
     this.formats = dice.pick(List.of(Formats.values()));
     int size = dice.pick(List.of(1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6));
     int zones = dice.pick(List.of(1, 1, 3));
-    LogSettings log = drawLogSettings();
+    LogSettings log = drawLogSettings().compressingAfter(1L << Math.floorMod(world.seed(), 13));
     world.say(size + " nodes in " + zones + " zones, " + tuning + ", " + log + ", " + formats);
     this.cluster = SimCluster.found(world, size, zones, log, tuning, firstFormat());
+    // Most seeds' segments are compressed, and the others' values fill their disks.
+    cluster.history().setNoise(world.seed() % 5 == 0 ? 1 : 0);
     this.nemesis = new Nemesis(world, this, plan);
     this.restarts = new Restarts(cluster, nemesis);
     this.bonds = new Bonds(cluster, nemesis, restarts);

@@ -1,0 +1,1 @@
+# Compressing what is stored
