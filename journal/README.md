@@ -43,6 +43,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Front loops](fronts.md) take a loaded node's clients' sockets
 - [Crowds, and a node that is full](crowds.md)
 - [A boundary between a log and its node](log-boundary.md)
+- [Logs take threads](log-threads.md) while their node is busy
 - [What limits `bulk`](bulk-limits.md)
 - [Checkpoints](checkpoints.md): encoding them off the loop, and other work that grew with topics and lanes
 - [Compression](compression.md): closed segments, by the compactor; and where a replica's other writes come from

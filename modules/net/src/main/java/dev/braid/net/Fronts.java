@@ -67,6 +67,7 @@ final class Fronts {
     // Its last answer.
     private double load;
     private long waitNanos;
+    private long busyNanos;
 
     private Link(Front front) {
       this.front = front;
@@ -102,11 +103,13 @@ final class Fronts {
     private void answer() {
       double frontsLoad = front.coreUse.load();
       long frontsWaitNanos = front.waitNanos();
+      long frontsBusyNanos = front.loop.busyNanos();
       front.toNode.add(
           () -> {
             askedAt = NOT_ASKED;
             load = frontsLoad;
             waitNanos = frontsWaitNanos;
+            busyNanos = frontsBusyNanos;
           });
     }
 
@@ -208,6 +211,11 @@ final class Fronts {
   /** How many each front has. */
   List<Integer> sockets() {
     return links.stream().map(it -> it.sockets).toList();
+  }
+
+  /** As each last said. */
+  List<Long> busyNanos() {
+    return links.stream().map(it -> it.busyNanos).toList();
   }
 
   /** Takes what they have sent. */

@@ -1,8 +1,10 @@
 package dev.braid.net;
 
 import dev.braid.protocol.port.BufferLimits;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A node's loop, and how it shares the work on its sockets with its I/O threads and its fronts. */
 final class NodeSockets implements SocketWork.Clients {
@@ -12,6 +14,7 @@ final class NodeSockets implements SocketWork.Clients {
   final NettyLoop loop;
   final ClientSockets clients;
   final Fronts fronts;
+  final SideLoops sides;
 
   final Fronts.Gate gate;
 
@@ -30,16 +33,27 @@ final class NodeSockets implements SocketWork.Clients {
             new SlowClients(limits, loop::wake));
     ioThreads = new IoThreads(helpers, onFailure);
     fronts = new Fronts(this, helpers, limits, onFailure);
+    sides = new SideLoops(loop, gate.threadCpuNanos(), onFailure);
+  }
+
+  @Override
+  public boolean beginTurn() {
+    sides.beginTurn();
+    return !sides.holdsPeers();
   }
 
   @Override
   public void read() {
+    sides.post();
     if (loop.isLoaded() && hasLargeWrite()) {
       ioThreads.writeToPeers(peersToWrite, loop);
     }
     fronts.coreUse.sample();
     fronts.collect();
-    clients.reads().serveFor(SocketWork.CLIENTS_NANOS);
+    if (!sides.holdsClients()) {
+      clients.reads().serveFor(SocketWork.CLIENTS_NANOS);
+      sides.post();
+    }
     clients.slowClients().trim();
   }
 
@@ -54,6 +68,7 @@ final class NodeSockets implements SocketWork.Clients {
 
   @Override
   public void write() {
+    sides.post();
     ioThreads.writeToPeers(peersToWrite, loop);
     fronts.post();
     ioThreads.writeToClients(clients.writes().waiting, loop);
@@ -61,6 +76,7 @@ final class NodeSockets implements SocketWork.Clients {
 
   @Override
   public void writeLast() {
+    sides.stop();
     finishWrites();
     fronts.stop();
     finishWrites();
@@ -77,7 +93,15 @@ final class NodeSockets implements SocketWork.Clients {
 
   @Override
   public boolean isEmpty() {
-    return clients.reads().isEmpty() && clients.writes().waiting.isEmpty() && !fronts.haveOrders();
+    return (clients.reads().isEmpty() || sides.holdsClients())
+        && clients.writes().waiting.isEmpty()
+        && !fronts.haveOrders()
+        && !sides.haveUnposted();
+  }
+
+  @Override
+  public List<Long> helpersBusyNanos() {
+    return Stream.concat(fronts.busyNanos().stream(), sides.busyNanos().stream()).toList();
   }
 
   @Override

@@ -9,11 +9,12 @@ import dev.braid.protocol.port.Network;
 public interface Decorators {
   Decorators NONE = new Decorators() {};
 
-  /** The broker's thread and clock. */
+  /** Each of the broker's loops, with its clock. */
   default Loop loop(Loop real) {
     return real;
   }
 
+  /** As one of those loops has it. */
   default Disk disk(Disk real, Loop loop) {
     return real;
   }

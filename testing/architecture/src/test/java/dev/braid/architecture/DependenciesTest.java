@@ -26,7 +26,8 @@ class DependenciesTest {
   private static final String CHECKS = "HistoryCheck|MembersCheck|LastMessages|RepeatAudit";
 
   /** The classes of {@code broker.replica} that the node holds, or that pass between the two. */
-  private static final String HANDLES = "(Log(Loops|Handle|Host|Summary|News|Report)|LoopLink)\\b";
+  private static final String HANDLES =
+      "(Log(Loops|Handle|Host|Summary|News|Report)|LoopLink|StandIns)\\b";
 
   private static final DescribedPredicate<HasName> ON_A_LOGS_LOOP =
       nameMatching(
@@ -111,7 +112,7 @@ class DependenciesTest {
             + BROKER
             + "cluster\\.(NodeContext|Peers|Fence|ClusterClock|ControllerContact|LinearizableReads)|"
             + BROKER
-            + "(recovery\\.(NodeState|CatalogGate|ReplicaFolders)|replica\\.(LogLoops|LoopLink))|"
+            + "(recovery\\.(NodeState|CatalogGate|ReplicaFolders)|replica\\.(LogLoops|LoopLink|StandIns))|"
             + "dev\\.braid\\.protocol\\.port\\.(Network|Connection)";
     noClasses()
         .that(ON_A_LOGS_LOOP)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
 import dev.braid.broker.cluster.PeerMessage;
+import dev.braid.log.LogMessage;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Ids;
@@ -79,6 +80,27 @@ class LateLogsTest {
     sendToEveryLane(cluster);
 
     assertThat(mixed.hasSprung()).isTrue();
+  }
+
+  /** Only the log checks an entry, and the session that brought it is not there to be ended. */
+  @Test
+  void anEntryThatIsDamagedOnItsWayStopsNoNode() {
+    SimCluster cluster = start();
+    cluster
+        .aim()
+        .atPeerFrame(it -> endsInAnEntry(it.bytes()))
+        .then(it -> it.bytes()[it.bytes().length - 1] ^= 1);
+
+    sendToEveryLane(cluster);
+
+    assertThat(cluster.marks()).containsKey("node.malformed_frame_dropped");
+  }
+
+  private static boolean endsInAnEntry(byte[] frame) {
+    return isOfALogOfLanes(frame)
+        && ((PeerMessage.OfLog) PeerMessage.CODEC.decode(frame)).message()
+            instanceof LogMessage.Append append
+        && !append.frames().isEmpty();
   }
 
   private SimCluster start() {

@@ -4,10 +4,11 @@ import dev.braid.broker.cluster.NodeUse;
 import dev.braid.log.Marks;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
+import java.util.List;
 
 /**
- * How full a node's loop has been, and how many messages its logs took meanwhile. Both are averaged
- * alike, so that the controller can tell what the first does not show yet.
+ * How full the fullest of a node's loops has been, and how many messages its logs took meanwhile.
+ * Both are averaged alike, so that the controller can tell what the first does not show yet.
  */
 final class Fullness {
 
@@ -20,6 +21,7 @@ final class Fullness {
   private final Marks.Tally busyMicros;
   private long sampledAt;
   private long busyNanos;
+  private List<Long> helpersBusyNanos;
 
   private static final class Average {
     final long memoryNanos;
@@ -46,6 +48,7 @@ final class Fullness {
     this.busyMicros = marks.tally("loop.busy_micros");
     this.sampledAt = loop.nanos();
     this.busyNanos = loop.busyNanos();
+    this.helpersBusyNanos = loop.helpersBusyNanos();
   }
 
   NodeUse.OfLoop sample(double ledMessagesPerSecond) {
@@ -54,8 +57,20 @@ final class Fullness {
     sampledAt += nanos;
     busyNanos += busy;
     busyMicros.add(busy / 1_000);
+    long most = Math.max(busy, Math.min(busiestHelper(), nanos));
     return new NodeUse.OfLoop(
-        lately.add(nanos, busy, ledMessagesPerSecond),
-        usually.add(nanos, busy, ledMessagesPerSecond));
+        lately.add(nanos, most, ledMessagesPerSecond),
+        usually.add(nanos, most, ledMessagesPerSecond));
+  }
+
+  /** Since the last call. A helper tells of its time late, so this may be longer than that was. */
+  private long busiestHelper() {
+    List<Long> before = helpersBusyNanos;
+    helpersBusyNanos = loop.helpersBusyNanos();
+    long most = 0;
+    for (int i = 0; i < before.size(); i++) {
+      most = Math.max(most, helpersBusyNanos.get(i) - before.get(i));
+    }
+    return most;
   }
 }

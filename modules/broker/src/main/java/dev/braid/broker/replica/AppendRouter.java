@@ -11,6 +11,7 @@ import dev.braid.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 
 /**
@@ -31,12 +32,13 @@ final class AppendRouter {
 
   private final LogContext node;
   private final HostedLogs logs;
-  private final long mostWaitingBytes;
   private final Map<Integer, ArrayDeque<Held>> waiting = new TreeMap<>();
-  private long waitingBytes;
 
-  AppendRouter(LogContext node, HostedLogs logs, int shares) {
-    this.mostWaitingBytes = WAITING_BYTES / shares;
+  /** On all of the node's loops. */
+  private final AtomicLong waitingBytes;
+
+  AppendRouter(LogContext node, HostedLogs logs, AtomicLong waitingBytes) {
+    this.waitingBytes = waitingBytes;
     this.node = node;
     this.logs = logs;
   }
@@ -50,7 +52,7 @@ final class AppendRouter {
       if (!taken.test(log)) {
         more = in.next();
       } else if ((waiting.containsKey(log) || isElecting(log))
-          && waitingBytes <= node.buffers().of(mostWaitingBytes)) {
+          && waitingBytes.get() <= node.buffers().of(WAITING_BYTES)) {
         hold(client, log, in.copy());
         more = in.next();
       } else {
@@ -65,7 +67,7 @@ final class AppendRouter {
     }
     Held held = new Held(client, one, node.nanos() + WAIT_NANOS);
     waiting.get(log).add(held);
-    waitingBytes += held.bytes();
+    waitingBytes.addAndGet(held.bytes());
   }
 
   private void poll(int log) {
@@ -73,7 +75,7 @@ final class AppendRouter {
     boolean electing = isElecting(log);
     while (!queue.isEmpty() && (!electing || node.nanos() >= queue.peek().until)) {
       Held held = queue.poll();
-      waitingBytes -= held.bytes();
+      waitingBytes.addAndGet(-held.bytes());
       answer(new ArrivingFrame(held.client, held.one.first()));
     }
     if (queue.isEmpty()) {

@@ -9,6 +9,7 @@ import dev.braid.protocol.wire.Reply;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Tells a producer who leads a log. If that changes soon after, it tells the producer again, so
@@ -23,12 +24,13 @@ final class LeaderLocator {
 
   private final LogContext node;
   private final HostedLogs logs;
-  private final int mostAskers;
   private final Map<Integer, ArrayDeque<Asker>> askers = new TreeMap<>();
-  private int count;
 
-  LeaderLocator(LogContext node, HostedLogs logs, int shares) {
-    this.mostAskers = MOST_ASKERS / shares;
+  /** On all of the node's loops. */
+  private final AtomicLong count;
+
+  LeaderLocator(LogContext node, HostedLogs logs, AtomicLong count) {
+    this.count = count;
     this.node = node;
     this.logs = logs;
   }
@@ -54,12 +56,12 @@ final class LeaderLocator {
   }
 
   private void watch(Client client, int log, Routes routes) {
-    if (count < mostAskers && !routes.logs().isEmpty()) {
+    if (count.get() < MOST_ASKERS && !routes.logs().isEmpty()) {
       if (askers.putIfAbsent(log, new ArrayDeque<>()) == null) {
         node.loop().schedule(POLL_NANOS, () -> poll(log, leaderIn(routes)));
       }
       askers.get(log).add(new Asker(client, node.nanos() + WATCH_NANOS));
-      count++;
+      count.incrementAndGet();
     }
   }
 
@@ -69,7 +71,7 @@ final class LeaderLocator {
     ArrayDeque<Asker> waiting = askers.get(log);
     while (!waiting.isEmpty() && (news || node.nanos() >= waiting.peek().until)) {
       Client client = waiting.poll().client;
-      count--;
+      count.decrementAndGet();
       if (news) {
         client.send(new Reply.Located(routes));
       }

@@ -54,7 +54,7 @@ public final class LogHandle {
   }
 
   public void receive(ReplicaId from, long epoch, LogMessage message) {
-    link.tell(_ -> log.receive(from, epoch, message));
+    link.pass(_ -> log.receive(from, epoch, message));
   }
 
   /** Has it read what the metadata says of it. */

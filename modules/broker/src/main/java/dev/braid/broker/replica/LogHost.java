@@ -1,10 +1,8 @@
 package dev.braid.broker.replica;
 
-import dev.braid.broker.cluster.Client;
 import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Host;
 import java.util.concurrent.Executor;
-import java.util.function.UnaryOperator;
 
 /**
  * A loop for logs that is not their node's own.
@@ -13,11 +11,7 @@ import java.util.function.UnaryOperator;
  * testing/models/fence.pml. They may take any time.
  *
  * @param disk the node's, but calling back on this loop
- * @param toLogs runs the node's tasks on this loop
- * @param toNode runs this loop's tasks on the node's
- * @param clients called on the node's loop, with each request. It gives a client that this loop may
- *     use: always the same one, with that request's {@link Client#rowKey} and {@link
- *     Client#relayMillis}
+ * @param toLogs runs the node's tasks on this loop, perhaps before it returns
+ * @param toNode runs this loop's tasks on the node's, after the work in hand there
  */
-public record LogHost(
-    Host host, Disk disk, Executor toLogs, Executor toNode, UnaryOperator<Client> clients) {}
+public record LogHost(Host host, Disk disk, Executor toLogs, Executor toNode) {}

@@ -7,6 +7,7 @@ import dev.braid.log.store.RewriteBudget;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.wire.Request;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** The replicas on one loop, and what they share. Only that loop touches any of it. */
@@ -14,10 +15,13 @@ final class LogLoop {
   /**
    * One loop's part of what its node has.
    *
-   * @param count among how many loops the node's limits are divided
+   * @param count among how many loops the node's attempts at seals are divided
    * @param issuer of its tickets
    */
-  record Shares(int count, RewriteBudget rewrites, long issuer) {}
+  record Shares(int count, RewriteBudget rewrites, Waiting waiting, long issuer) {}
+
+  /** What all of a node's loops hold during elections. One log may need the whole of each limit. */
+  record Waiting(AtomicLong appendBytes, AtomicLong askers) {}
 
   final LogContext node;
   final HostedLogs logs;
@@ -35,8 +39,8 @@ final class LogLoop {
     this.workers = new WorkerRegistry(node, answersWorkers);
     this.rewrites = shares.rewrites;
     this.seals = new SealBudget(node.loop(), shares.count);
-    this.appends = new AppendRouter(node, logs, shares.count);
-    this.locator = new LeaderLocator(node, logs, shares.count);
+    this.appends = new AppendRouter(node, logs, shares.waiting.appendBytes);
+    this.locator = new LeaderLocator(node, logs, shares.waiting.askers);
     this.calls = new LaneCalls(node, logs, shares.issuer);
     this.reports = new LoopReports(node, logs, answersWorkers ? workers::report : List::of);
   }

@@ -18,6 +18,7 @@ import dev.braid.protocol.wire.Ticket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -34,6 +35,9 @@ import org.agrona.collections.IntHashSet;
  */
 public final class LogLoops {
   private static final IntPredicate EVERY_LOG = _ -> true;
+
+  /** A copy of the metadata shares its records, but has a lane in up to two maps of its own. */
+  private static final long COPIED_LANE_BYTES = 128;
 
   private final NodeContext node;
   private final LoopLink own;
@@ -61,17 +65,19 @@ public final class LogLoops {
     this.node = node;
     RewriteBudget rewrites = new RewriteBudget();
     int count = Math.max(1, hosts.size());
+    var waiting = new LogLoop.Waiting(new AtomicLong(), new AtomicLong());
     own =
         new LoopLink(
             node,
             Optional.empty(),
-            new LogLoop.Shares(count, rewrites, processId),
+            new LogLoop.Shares(count, rewrites, waiting, processId),
             reads,
             beatSoon,
             beatTo);
     links.add(own);
     for (LogHost host : hosts) {
-      var shares = new LogLoop.Shares(count, rewrites.forAnotherLoop(), processId + links.size());
+      var shares =
+          new LogLoop.Shares(count, rewrites.forAnotherLoop(), waiting, processId + links.size());
       links.add(new LoopLink(node, Optional.of(host), shares, reads, beatSoon, beatTo));
     }
   }
@@ -90,8 +96,9 @@ public final class LogLoops {
 
   /** The frame must have been validated. It is not copied: each loop reads its own logs' part. */
   public void onAppends(Client client, Request.Appends appends) {
-    if (links.size() == 1) {
-      own.direct().appends.onAppends(client, appends, EVERY_LOG);
+    LoopLink only = links.size() == 1 ? own : onlyLinkOf(appends);
+    if (only != null) {
+      only.onAppends(client, appends, EVERY_LOG);
       return;
     }
     IntHashSet logs = new IntHashSet();
@@ -101,10 +108,21 @@ public final class LogLoops {
     for (LoopLink link : links) {
       IntHashSet its = logsOn(link, logs);
       if (its != null) {
-        Client asker = link.onLoop(client);
-        link.tell(it -> it.appends.onAppends(asker, appends, its::contains));
+        link.onAppends(client, appends, its::contains);
       }
     }
+  }
+
+  /** Null if the frame is for more than one log, as it is only where a node leads several. */
+  private LoopLink onlyLinkOf(Request.Appends appends) {
+    AppendsReader each = appends.first();
+    int log = Ids.logOf(each.lane());
+    while (each.next()) {
+      if (Ids.logOf(each.lane()) != log) {
+        return null;
+      }
+    }
+    return linkOf(log);
   }
 
   /** Null if there are none. */
@@ -121,26 +139,33 @@ public final class LogLoops {
   }
 
   public void onLocate(Client client, int log) {
-    Client asker = linkOf(log).onLoop(client);
+    Client asker = linkOf(log).producerOnLoop(client);
     linkOf(log).tell(it -> it.locator.onLocate(asker, log));
   }
 
   /** A client's append for that log has been relayed to a node that is silent. */
   public void onRelayedToSilentNode(Client client, int log, int silent) {
-    Client asker = linkOf(log).onLoop(client);
+    Client asker = linkOf(log).producerOnLoop(client);
     linkOf(log).tell(it -> it.locator.onRelayedToSilentNode(asker, log, silent));
   }
 
   public void onStatus(Client client, Request.Status status) {
     for (LoopLink link : links) {
-      Client worker = link.onLoop(client);
-      link.tell(it -> it.workers.onStatus(worker, status));
+      Client worker = link.workerOnLoop(client);
+      link.pass(it -> it.workers.onStatus(worker, status));
     }
   }
 
   /** A worker's progress, return or failure under that grant. The status says who it is. */
-  public void onReport(Request.Status worker, long grant, Request report) {
-    linkOf(Ids.logOf(grant)).tell(it -> it.onReport(worker, grant, report));
+  public void onReport(Client client, Request.Status worker, long grant, Request report) {
+    LoopLink link = linkOf(Ids.logOf(grant));
+    link.onChanged(client);
+    link.pass(it -> it.onReport(worker, grant, report));
+  }
+
+  /** A worker's connection has closed, or it has said that it is receiving. */
+  public void onWorkerChanged(Client client) {
+    links.forEach(link -> link.onChanged(client));
   }
 
   /** The worker is in a call under a grant that nobody leases to it. */
@@ -159,27 +184,27 @@ public final class LogLoops {
       Consumer<Result> done) {
     LoopLink link = linkOf(Ids.logOf(operation.lane()));
     Consumer<Result> answer = link.onNode(done);
-    link.tell(it -> it.calls.perform(operation, ticket, tenant, unknownOutcome, answer));
+    link.pass(it -> it.calls.perform(operation, ticket, tenant, unknownOutcome, answer));
   }
 
   public void onPeerMessage(int from, PeerMessage.ToLeader message) {
     linkOf(message.log())
-        .tell(it -> it.withLeader(message.log(), leader -> leader.onPeerMessage(from, message)));
+        .pass(it -> it.withLeader(message.log(), leader -> leader.onPeerMessage(from, message)));
     if (message instanceof PeerMessage.ReadToCompare question) {
-      tellReplicas(it -> it.onReadToCompare(from, question));
+      passToAll(loop -> loop.logs.forEach(it -> it.onReadToCompare(from, question)));
     }
   }
 
   public void onCopierQuestion(PeerMessage.ToLeader question, Consumer<PeerMessage> reply) {
     LoopLink link = linkOf(question.log());
     Consumer<PeerMessage> answer = link.unlessFenced(reply);
-    link.tell(
+    link.pass(
         it -> it.withLeader(question.log(), leader -> leader.onCopierQuestion(question, answer)));
   }
 
   public void onCopierAnswer(PeerMessage.CopierAnswer answer) {
-    tellAll(it -> it.logs.leaders().forEach(leader -> leader.repeats.onAnswer(answer)));
-    tellReplicas(it -> it.onCopierAnswer(answer));
+    passToAll(it -> it.logs.leaders().forEach(leader -> leader.repeats.onAnswer(answer)));
+    passToAll(loop -> loop.logs.forEach(it -> it.onCopierAnswer(answer)));
   }
 
   /** The node's metadata has just caught up with that peer's. */
@@ -193,7 +218,7 @@ public final class LogLoops {
 
   public void onReadFor(int from, PeerMessage.ReadFor read) {
     int log = Ids.logOf(read.request().lane());
-    linkOf(log).tell(it -> it.logs.laneLog(log).ifPresent(lanes -> lanes.readFor(from, read)));
+    linkOf(log).pass(it -> it.logs.laneLog(log).ifPresent(lanes -> lanes.readFor(from, read)));
   }
 
   /** Or it has been saved. */
@@ -304,7 +329,8 @@ public final class LogLoops {
    * the loops last answered, and they are asked again.
    */
   public long stateBytes() {
-    return links.stream().mapToLong(it -> it.stateBytes.latest()).sum();
+    long copies = (links.size() - 1) * COPIED_LANE_BYTES * node.metadata().lineage().lanes().size();
+    return copies + links.stream().mapToLong(it -> it.stateBytes.latest()).sum();
   }
 
   public void askForReport(Consumer<LogReport> done) {
@@ -318,6 +344,10 @@ public final class LogLoops {
 
   private void tellAll(Consumer<LogLoop> message) {
     links.forEach(link -> link.tell(message));
+  }
+
+  private void passToAll(Consumer<LogLoop> frame) {
+    links.forEach(link -> link.pass(frame));
   }
 
   private void tellReplicas(Consumer<HostedLog> message) {

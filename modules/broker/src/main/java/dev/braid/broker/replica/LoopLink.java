@@ -11,12 +11,17 @@ import dev.braid.broker.cluster.Outbox;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.log.Marks;
 import dev.braid.protocol.codec.ClusterFormat;
+import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.NodeReport;
+import dev.braid.protocol.wire.Request;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The two queues between a node and one {@link LogLoop}. On the node's own loop they are calls.
@@ -25,6 +30,8 @@ import java.util.function.IntConsumer;
  * made before it heard of a {@linkplain #fence fence} would pass for a later one, and is dropped.
  */
 final class LoopLink {
+  private static final Logger LOG = LoggerFactory.getLogger(LoopLink.class);
+
   private final NodeContext node;
   private final LinearizableReads reads;
   private final Runnable beatSoon;
@@ -39,6 +46,9 @@ final class LoopLink {
 
   /** Null on the node's own loop, which reads the node's. */
   private final ClockCopy loopsClock;
+
+  /** Null there too, since it uses the node's clients. */
+  private final StandIns standIns;
 
   // The node's.
   private int formatToldToLoop;
@@ -66,12 +76,12 @@ final class LoopLink {
     this.beatSoon = beatSoon;
     this.beatTo = beatTo;
     this.host =
-        apart.orElseGet(
-            () -> new LogHost(node.host(), node.disk(), Runnable::run, Runnable::run, it -> it));
+        apart.orElseGet(() -> new LogHost(node.host(), node.disk(), Runnable::run, Runnable::run));
     this.loopsClock =
         isNodesOwn
             ? null
             : new ClockCopy(host.host().loop(), era -> back(() -> node.clock().onEra(era)));
+    this.standIns = isNodesOwn ? null : new StandIns(this::post, this::back);
     LogContext context = isNodesOwn ? sharedContext() : copiedContext();
     this.loopsFormat = context.format();
     this.loop = new LogLoop(context, shares, isNodesOwn);
@@ -115,6 +125,30 @@ final class LoopLink {
     }
   }
 
+  /**
+   * The same for a frame, which a log may find to be malformed. On the node's own loop that ends
+   * the frame's session. Another loop drops the frame, as the network might have.
+   */
+  void pass(Consumer<LogLoop> frame) {
+    if (isNodesOwn) {
+      frame.accept(loop);
+    } else {
+      post(new Passed(loop, frame));
+    }
+  }
+
+  private record Passed(LogLoop to, Consumer<LogLoop> frame) implements Runnable {
+    @Override
+    public void run() {
+      try {
+        frame.accept(to);
+      } catch (MalformedException e) {
+        LOG.debug("dropping a malformed frame: {}", e.getMessage());
+        to.node.marks().hit("node.malformed_frame_dropped");
+      }
+    }
+  }
+
   /** The answer comes on the node's loop. */
   <T> void ask(Function<LogLoop, T> question, Consumer<T> answer) {
     tell(it -> onNode(answer).accept(question.apply(it)));
@@ -140,14 +174,43 @@ final class LoopLink {
     return message -> backUnlessFenced(() -> send.accept(message));
   }
 
-  /** For the loop to use, in place of the node's. */
-  Client onLoop(Client client) {
-    return host.clients().apply(client);
+  /** For the loop to answer the request in hand. */
+  Client producerOnLoop(Client client) {
+    return isNodesOwn ? client : standIns.ofProducer(client);
+  }
+
+  /** For the loop to keep. */
+  Client workerOnLoop(Client client) {
+    return isNodesOwn ? client : standIns.ofWorker(client);
+  }
+
+  void onChanged(Client client) {
+    if (!isNodesOwn) {
+      standIns.onChanged(client);
+    }
+  }
+
+  /** The loop takes the appends for those logs. */
+  void onAppends(Client client, Request.Appends appends, IntPredicate logs) {
+    if (isNodesOwn) {
+      loop.appends.onAppends(client, appends, logs);
+    } else {
+      pass(new Arriving(standIns.ofProducer(client), appends, logs));
+    }
+  }
+
+  private record Arriving(Client from, Request.Appends appends, IntPredicate logs)
+      implements Consumer<LogLoop> {
+    @Override
+    public void accept(LogLoop loop) {
+      loop.appends.onAppends(from, appends, logs);
+    }
   }
 
   /** It follows the statuses that were read before it, so a worker's silence is the node's view. */
   void tick() {
     if (!isNodesOwn) {
+      standIns.tick();
       int era = node.clock().era();
       long offsetMillis = node.clock().offsetMillis();
       post(() -> loopsClock.set(era, offsetMillis));

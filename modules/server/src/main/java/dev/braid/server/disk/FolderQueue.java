@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ final class FolderQueue implements Folder {
 
   private final FileDisk disk;
   private final FolderLife life;
+  private final Executor loop;
   private final Thread thread;
 
   /** Unbounded here, since the loop must not block. Each log limits how much it has unsynced. */
@@ -48,7 +50,8 @@ final class FolderQueue implements Folder {
 
   private long warnedAt = System.nanoTime() - WARN_EVERY.toNanos();
 
-  FolderQueue(FileDisk disk, FolderLife life) {
+  FolderQueue(FileDisk disk, FolderLife life, Executor loop) {
+    this.loop = loop;
     this.disk = disk;
     this.life = life;
     String name = "braid-write-" + life.path.getFileName();
@@ -114,9 +117,15 @@ final class FolderQueue implements Folder {
           life.awaitName();
           try (FolderReader files = new FolderReader(life.path, disk)) {
             T result = task.apply(files);
-            disk.onLoop(() -> done.accept(result));
+            onLoop(() -> done.accept(result));
           }
         });
+  }
+
+  private void onLoop(Runnable task) {
+    if (!disk.isClosed()) {
+      loop.execute(task);
+    }
   }
 
   private void run() {
@@ -182,7 +191,7 @@ final class FolderQueue implements Folder {
     writer.flush(); // Untimed, since it may wait for space, which has a warning of its own.
     long began = System.nanoTime();
     writer.sync();
-    waiting.forEach(disk::onLoop);
+    waiting.forEach(this::onLoop);
     waiting.clear();
     warnIfSlow(began, System.nanoTime());
   }

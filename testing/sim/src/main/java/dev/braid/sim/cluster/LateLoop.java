@@ -2,16 +2,12 @@ package dev.braid.sim.cluster;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
 
-import dev.braid.broker.cluster.Client;
 import dev.braid.broker.replica.LogHost;
 import dev.braid.protocol.port.Disk;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
-import dev.braid.protocol.wire.Reply;
 import dev.braid.sim.world.Dice;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.Executor;
 
 /**
@@ -27,7 +23,6 @@ final class LateLoop {
   private final Dice dice;
   private final Queue toLogs = new Queue();
   private final Queue toNode = new Queue();
-  private final Map<Client, LateClient> clients = new HashMap<>();
 
   LateLoop(Loop loop, Dice dice) {
     this.loop = loop;
@@ -36,19 +31,12 @@ final class LateLoop {
 
   /** A log has no network: it sends through its node. */
   LogHost host(Disk disk) {
-    return new LogHost(new Host(loop, null, dice.fork()), disk, toLogs, toNode, this::clientFor);
+    return new LogHost(new Host(loop, null, dice.fork()), disk, toLogs, toNode);
   }
 
   /** Its logs hear nothing from their node for this long. */
   void deafen(long nanos) {
     toLogs.heldUntil = loop.nanos() + nanos;
-  }
-
-  private Client clientFor(Client client) {
-    LateClient late = clients.computeIfAbsent(client, LateClient::new);
-    late.rowKey = client.rowKey();
-    late.relayMillis = client.relayMillis();
-    return late;
   }
 
   /** Runs its tasks in order, and not always all that it has. */
@@ -80,57 +68,6 @@ final class LateLoop {
       if (!tasks.isEmpty()) {
         drainLater();
       }
-    }
-  }
-
-  /** Its replies take the queue, so what it says of its room leaves those out. */
-  private final class LateClient implements Client {
-    private final Client client;
-    private long rowKey;
-    private int relayMillis;
-
-    LateClient(Client client) {
-      this.client = client;
-    }
-
-    @Override
-    public void send(Reply reply) {
-      toNode.execute(() -> client.send(reply));
-    }
-
-    @Override
-    public void sendLast(Reply reply) {
-      toNode.execute(() -> client.sendLast(reply));
-    }
-
-    @Override
-    public void runInTurn(Runnable work) {
-      toNode.execute(() -> client.runInTurn(() -> toLogs.execute(work)));
-    }
-
-    @Override
-    public long rowKey() {
-      return rowKey;
-    }
-
-    @Override
-    public int relayMillis() {
-      return relayMillis;
-    }
-
-    @Override
-    public boolean isWritable() {
-      return client.isWritable();
-    }
-
-    @Override
-    public boolean isOpen() {
-      return client.isOpen();
-    }
-
-    @Override
-    public boolean isReceiving() {
-      return client.isReceiving();
     }
   }
 }

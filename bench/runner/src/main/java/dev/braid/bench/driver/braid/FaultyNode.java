@@ -67,6 +67,11 @@ public final class FaultyNode implements Decorators {
     }
 
     @Override
+    public List<Long> helpersBusyNanos() {
+      return real.helpersBusyNanos();
+    }
+
+    @Override
     public boolean isCurrentThread() {
       return real.isCurrentThread();
     }
