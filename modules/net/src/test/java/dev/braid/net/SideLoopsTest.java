@@ -6,7 +6,6 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
 import dev.braid.protocol.port.Loop;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -106,19 +105,34 @@ class SideLoopsTest {
     AtomicInteger frames = new AtomicInteger();
     CompletableFuture<Void> release = new CompletableFuture<>();
     try (Socket client = connect(frames)) {
-      loop.execute(() -> sides.setPlacing(SideLoops.Placing.APART));
-      await(side::isApart);
-      loop.execute(() -> side.fromNode(release::join));
-      await(() -> onLoop(() -> side.lagNanos() > 50 * Clock.MILLISECOND && sides.holdsClients()));
+      stallUntil(release, sides::holdsClients);
 
-      DataOutputStream out = new DataOutputStream(client.getOutputStream());
-      out.writeInt(1);
-      out.write(0);
+      sendFrame(client);
       await(() -> onLoop(loop::clientWaitNanos) > 20 * Clock.MILLISECOND || frames.get() > 0);
       assertThat(frames).hasValue(0);
 
       release.complete(null);
       await(() -> frames.get() == 1);
+    } finally {
+      release.complete(null);
+    }
+  }
+
+  @Test
+  void noPeerIsReadOnceItHasStalled() throws IOException {
+    AtomicInteger frames = new AtomicInteger();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    try (Socket peer = connect(frames)) {
+      sendFrame(peer);
+      await(() -> frames.get() == 1);
+      stallUntil(release, sides::holdsPeers);
+
+      sendFrame(peer);
+      await(() -> onLoop(() -> !node.sockets.loop.sockets.toRead.isEmpty()) || frames.get() > 1);
+      assertThat(frames).hasValue(1);
+
+      release.complete(null);
+      await(() -> frames.get() == 2);
     } finally {
       release.complete(null);
     }
@@ -136,6 +150,17 @@ class SideLoopsTest {
         });
 
     assertThat(failures.take()).isSameAs(bug);
+  }
+
+  private void stallUntil(CompletableFuture<Void> release, Supplier<Boolean> isNoticed) {
+    loop.execute(() -> sides.setPlacing(SideLoops.Placing.APART));
+    await(side::isApart);
+    loop.execute(() -> side.fromNode(release::join));
+    await(() -> onLoop(isNoticed));
+  }
+
+  private static void sendFrame(Socket socket) throws IOException {
+    socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 0});
   }
 
   private long cpuNanos() {
@@ -160,6 +185,7 @@ class SideLoopsTest {
     return wasHome;
   }
 
+  /** It is a client, and after its first frame a peer. */
   private Socket connect(AtomicInteger frames) throws IOException {
     Address address;
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -169,6 +195,7 @@ class SideLoopsTest {
         new Connection.Listener() {
           @Override
           public void onFrame(Connection connection, byte[] frame) {
+            connection.expedite();
             frames.incrementAndGet();
           }
 
