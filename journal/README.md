@@ -76,6 +76,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Leader IDs for librdkafka](kafka-leader-ids.md): three, and an answer that hangs up on the other two
 - [Fixed partitions](partitions.md): lanes that all have every position, written as a standby is
 - [Kafka consumers](kafka-consumers.md): a second port, offsets that no other copy has, and commits as cursors
+- [Kafka's groups](kafka-groups.md): members kept in their partitions, where commits are fenced
 - [The bridge into Kafka](bridge.md): one message of a sub-key at a time, and no fencing
 - [Client telemetry](telemetry.md): optional libraries, and no wrappers
 - [Security](security.md), [certificates that are renewed under a running node](certificates.md), [quotas for each principal](quotas.md), [what an operator deploys](deployment.md), and [the console](console.md)

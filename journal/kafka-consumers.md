@@ -1,7 +1,7 @@
 # Kafka consumers
 
 **Problem.** [A partitioned copy](partitions.md) gives each message a lasting partition and offset. Stock consumers need a port that serves it, and somewhere to commit.
-[A trial](trials/kafka-consumers/RESULTS.md) with six clients gave the plan, and its traps. This page has what was decided while reading and commits were built. Groups' membership is not built, and is refused.
+[A trial](trials/kafka-consumers/RESULTS.md) with six clients gave the plan, and its traps. This page has what was decided while reading and commits were built. [Groups' membership](kafka-groups.md) came later.
 
 ## A second port
 
@@ -18,7 +18,7 @@ A consumer may keep an offset for years. Once a copy is made again, that offset 
 | **always begin at the microseconds from 1970 to the copy's making** | Nothing more is stored. It holds while a partition averages under a million messages a second, and stays under 2⁵³, which JavaScript needs, until 2255 |
 
 The plan also listed 0 as the earliest offset, since in the trial Sarama's groups checked a stale commit against the listed range, and skipped. That needs a commit that outlives its copy, and here a group is deleted with its copy.
-A false 0 would mislead whatever subtracts the earliest offset from the latest, or steps up from it. So the true one is listed, and a fetch at 0 is taken as well. Sarama has not been run against this.
+A false 0 would mislead whatever subtracts the earliest offset from the latest, or steps up from it. So the true one is listed, and a fetch at 0 is taken as well.
 
 A restore of the whole cluster keeps the copy, and takes its partitions back. So a copy records its cluster's ID, which a restore changes, and is then refused.
 
@@ -47,4 +47,4 @@ A commit replaces the group's slices in a partition with one that has no worker.
 ## Other clients
 
 CI runs Java's 4.4.0 and librdkafka 2.0.2. Once, by hand, Flink 2.2 with checkpoints and the ledger on librdkafka 2.14.1 each read 6,000 messages in order, while one node was frozen and another killed. Flink's commits showed as lag.
-That librdkafka reported both kinds of `subscribe` as errors. Go's clients, Spring, .NET and a Flink job that is restored from a checkpoint have not been run.
+[Later runs](kafka-groups.md#clients) added Sarama, Spring, Connect, and a Flink job that is restored from a checkpoint.

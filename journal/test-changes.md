@@ -1466,3 +1466,7 @@ Many tests fill disks with values of zeros, or find a message in a file's bytes.
 ## Health and stuck parents
 
 - `PoisonIT` and `PageTest` wanted a healthy cluster while a lane's children waited for a stuck message. Health now fails then, so they want that failure and its cause, and a healthy cluster once the wait has ended. `PoisonIT` also wants `health --node` to pass meanwhile. Both now check each message's state too.
+
+## Kafka's groups
+
+- `ConsumerPortIT.whatCannotWorkIsReported` no longer expects `subscribe` to be refused, since it now works. `GroupsIT` has what a member is still refused. `ConsumersUnderFaultsIT`'s sale moved into `Sale`, with the same messages and pace, and `judge_readers.py` can be imported. `HangUpTest`, `AccessIT` and `PartitionOffsetsTest` follow changed signatures. `BrokersIT`'s mapped ports and `ConsumerPortIT`'s late commit each gained an assertion.

@@ -22,4 +22,4 @@ A node that maps only its native port must now give `kafka` another number. No f
 
 ## Test
 
-`BrokersIT.aNodeBehindMappedPortsNamesTheOutsideOne`, and [its script](../../testing/repro/gateways/kafka-port-behind-mapped-ports).
+`BrokersIT.aNodeBehindMappedPortsNamesTheOutsideOne`, for both ports, and [its script](../../testing/repro/gateways/kafka-port-behind-mapped-ports).

@@ -21,7 +21,9 @@ A node that wakes reads the request and the hang-up together, and drops both. Bu
 ## Fix
 
 A request has no time or sequence of its own. So a connection keeps the grants of its last commit or fetch of offsets (`SeenGrants`). If the group has moved since, or the connection has seen none, the commit changes nothing, and gets `COORDINATOR_LOAD_IN_PROGRESS`.
-Only a client that is still there sends it again. No grant is learned while another request is waiting to be read, since that may be as old.
+Only a client that is still there sends it again. The grants that it was shown count only from the next answer at which no request is waiting to be read, since one may be as old.
+
+At first they were dropped if one was waiting. Sarama fetches on the same connection, so one always was, and its commits were refused for ever, in silence. A run under faults showed that as 28,134 repeats.
 
 ## Cost
 

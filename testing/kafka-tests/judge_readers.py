@@ -69,8 +69,9 @@ def whole_lines(path):
     return Path(path).read_text().split("\n")[:-1]
 
 
-sent = [tuple(line.split()) for line in whole_lines(sys.argv[1])]
-booked = [parse(line) for (line,) in sqlite3.connect(sys.argv[2]).execute("select line from posting order by rowid")]
-faults = [*judge_ledger(sent, booked), *judge_runs(booked, map(whole_lines, sys.argv[3:]))]
-print(*faults[:20], f"{len(sent)} sent, {len(booked)} booked, {len(faults)} faults", sep="\n")
-sys.exit(bool(faults))
+if __name__ == "__main__":
+    sent = [tuple(line.split()) for line in whole_lines(sys.argv[1])]
+    booked = [parse(line) for (line,) in sqlite3.connect(sys.argv[2]).execute("select line from posting order by rowid")]
+    faults = [*judge_ledger(sent, booked), *judge_runs(booked, map(whole_lines, sys.argv[3:]))]
+    print(*faults[:20], f"{len(sent)} sent, {len(booked)} booked, {len(faults)} faults", sep="\n")
+    sys.exit(bool(faults))

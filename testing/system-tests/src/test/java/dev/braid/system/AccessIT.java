@@ -197,7 +197,10 @@ class AccessIT {
             new Operation.ReadPartitions(vault, lane("vault").topic(), 1, List.of(), 1, 0),
             new Operation.LocateOffsets(vault, lane("vault").topic(), List.of(), 0),
             new Operation.FetchOffsets(vault, lane("vault").topic(), 1, List.of()),
-            new Operation.CommitOffsets(vault, lane("vault").topic(), 1, List.of()),
+            new Operation.CommitOffsets(
+                vault, lane("vault").topic(), 1, List.of(), Optional.empty()),
+            new Operation.FetchHolders(vault, lane("vault").topic(), 1, List.of()),
+            new Operation.ClaimPartitions(vault, lane("vault").topic(), 1, List.of(), List.of(), 0),
             new Operation.ImportRecords(vault, 0, List.of()),
             new Operation.ImportNumbers(vault, PassedNames.NONE),
             new Operation.ExportNames(vault, lane("vault").topic(), 0),

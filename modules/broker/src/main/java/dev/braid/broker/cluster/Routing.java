@@ -37,6 +37,10 @@ public final class Routing {
     return metadata.nodes().stream().map(Routing::toNode).toList();
   }
 
+  public List<Routes.ToNode> toAvailableNodes() {
+    return metadata.nodes().stream().filter(NodeStatus::isAvailable).map(Routing::toNode).toList();
+  }
+
   /** First those that are likeliest to outlive this one; then by ID, from its own on. */
   public List<Routes.ToNode> toAllNodesAfter(NodeInfo self) {
     return metadata.nodes().stream()

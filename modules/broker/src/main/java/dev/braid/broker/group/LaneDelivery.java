@@ -486,8 +486,8 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
     List<NodeReport.OfStuck> stuck = failures.report();
     return new NodeReport.OfCursor(
         group.id(),
-        Math.max(lag.messages(), stuck.size()),
-        lag.millis(),
+        cursor().holdsNothing() ? 0 : Math.max(lag.messages(), stuck.size()),
+        cursor().holdsNothing() ? 0 : lag.millis(),
         List.copyOf(waitingFor),
         slices,
         stuck,

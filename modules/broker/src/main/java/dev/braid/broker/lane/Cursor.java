@@ -6,6 +6,7 @@ import dev.braid.protocol.codec.Since;
 import dev.braid.protocol.model.GroupOffset;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.ParkedSubKey;
+import dev.braid.protocol.model.PartitionHolder;
 import dev.braid.protocol.model.Range;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
  * @param holds no slice is partly in one
  * @param unplaced see {@link GroupOffset#UNPLACED_START}. Any change ends that
  * @param note present if its last change was a commit of the whole partition
+ * @param holder present from a Kafka group's first claim, until a worker takes the partition
  */
 public record Cursor(
     int group,
@@ -41,7 +43,8 @@ public record Cursor(
     @Since(4) boolean passed,
     @Since(4) List<Hold> holds,
     @Since(6) boolean unplaced,
-    @Since(6) Optional<String> note) {
+    @Since(6) Optional<String> note,
+    @Since(6) Optional<PartitionHolder> holder) {
   Cursor(
       int group,
       boolean released,
@@ -61,22 +64,43 @@ public record Cursor(
         passed,
         holds,
         false,
+        Optional.empty(),
         Optional.empty());
   }
 
   /** In a partition. With no note, the place is not one that a reader should be told of. */
   Cursor placed(Slice whole, Optional<String> text) {
+    // The offset is exact, and may be before an earlier start.
+    return inPartition(GroupSettings.BEGINNING, List.of(whole), text.isEmpty(), text, holder);
+  }
+
+  Cursor heldBy(PartitionHolder next) {
+    return inPartition(sinceMillis, slices, unplaced, note, Optional.of(next));
+  }
+
+  /** Its group's members keep their offsets elsewhere, so it would hold retention for ever. */
+  public boolean holdsNothing() {
+    return unplaced && holder.isPresent() && !holder.get().retains();
+  }
+
+  private Cursor inPartition(
+      long since,
+      List<Slice> nextSlices,
+      boolean isUnplaced,
+      Optional<String> text,
+      Optional<PartitionHolder> nextHolder) {
     return new Cursor(
         group,
         released,
-        GroupSettings.BEGINNING, // The offset is exact, and may be before an earlier start.
-        List.of(whole),
+        since,
+        nextSlices,
         parking,
         inheritedFrom,
         passed,
         holds,
-        text.isEmpty(),
-        text);
+        isUnplaced,
+        text,
+        nextHolder);
   }
 
   /** Everything below this has been handled, or is in the dead-letter topic. */

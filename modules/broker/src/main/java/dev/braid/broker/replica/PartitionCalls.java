@@ -11,6 +11,7 @@ import dev.braid.protocol.model.GroupOffset;
 import dev.braid.protocol.model.LaneExtent;
 import dev.braid.protocol.model.LaneOffset;
 import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.PartitionHolder;
 import dev.braid.protocol.model.PartitionPage;
 import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.model.TimedOffset;
@@ -60,6 +61,8 @@ final class PartitionCalls {
       done.accept(objection.get());
     } else if (operation instanceof Operation.CommitOffsets commit) {
       commit(commit, done);
+    } else if (operation instanceof Operation.ClaimPartitions claim) {
+      claim(claim, done);
     } else if (!(operation instanceof Operation.ReadPartitions read) || isPastAnEnd(read)) {
       proofs.await(() -> answer(operation, done), done); // A deposed leader's ends are old.
     } else if (read.waitMillis() > 0 && !hasNews(read)) {
@@ -150,6 +153,12 @@ final class PartitionCalls {
       new Walk<TimedOffset>(
               it, (lane, found) -> locate(lane, it.millis(), found, done), Result.Times::new, done)
           .proceed();
+    } else if (operation instanceof Operation.FetchHolders it) {
+      List<Cursor> cursors = it.lanes().stream().map(id -> lane(id).cursor(it.group())).toList();
+      done.accept(
+          cursors.stream().anyMatch(PartitionCursors::hasWorkers)
+              ? resultOf(PartitionCursors.Outcome.HAS_WORKERS)
+              : new Result.Holders(cursors.stream().map(Cursor::holder).toList()));
     } else if (operation instanceof Operation.OnOffsets it) {
       new Walk<GroupOffset>(
               it, (lane, found) -> place(lane, it.group(), found, done), Result.Offsets::new, done)
@@ -254,24 +263,49 @@ final class PartitionCalls {
       done.accept(Result.Failed.of(Problem.Code.INVALID, "a commit's note is too long"));
     } else if (offsets.stream()
         .anyMatch(
+            it ->
+                PartitionCursors.fences(lane(it.lane()).cursor(commit.group()), commit.claim()))) {
+      done.accept(new Result.Fenced());
+    } else if (offsets.stream()
+        .anyMatch(
             it -> it.grant() != PartitionCursors.grantOf(lane(it.lane()).cursor(commit.group())))) {
       answer(commit, done);
     } else {
-      commits.add(done);
-      context
-          .proposals()
-          .hurry(
-              new Command.SetOffsets(commit.group(), offsets),
-              outcome -> {
-                commits.remove(done);
-                done.accept(resultOf(PartitionCursors.Outcome.values()[(int) outcome]));
-              });
+      propose(new Command.SetOffsets(commit.group(), offsets, commit.claim()), done);
     }
+  }
+
+  private void claim(Operation.ClaimPartitions claim, Consumer<Result> done) {
+    if (claim.holders().size() != claim.lanes().size()
+        || claim.holders().stream()
+            .flatMap(it -> it.member().stream())
+            .anyMatch(it -> it.characters() > PartitionHolder.MOST_CHARACTERS)) {
+      done.accept(
+          Result.Failed.of(Problem.Code.INVALID, "each lane needs one holder, with short names"));
+    } else {
+      propose(
+          new Command.SetHolders(
+              claim.group(), claim.lanes(), claim.holders(), claim.highestRead()),
+          done);
+    }
+  }
+
+  private void propose(Command command, Consumer<Result> done) {
+    commits.add(done);
+    context
+        .proposals()
+        .hurry(
+            command,
+            outcome -> {
+              commits.remove(done);
+              done.accept(resultOf(PartitionCursors.Outcome.values()[(int) outcome]));
+            });
   }
 
   private static Result resultOf(PartitionCursors.Outcome outcome) {
     return switch (outcome) {
       case COMMITTED -> new Result.Written();
+      case FENCED -> new Result.Fenced();
       case LATE -> Result.Failed.of(Problem.Code.UNAVAILABLE, "another change came first");
       case HAS_WORKERS ->
           Result.Failed.of(

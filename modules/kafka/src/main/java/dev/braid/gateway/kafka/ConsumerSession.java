@@ -1,23 +1,25 @@
 package dev.braid.gateway.kafka;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.braid.gateway.kafka.KafkaConnection.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,8 @@ final class ConsumerSession extends KafkaSession {
   private final Copies copies;
   private final Fetches fetches;
   private final GroupOffsets groups;
+  private final MemberRequests members;
+  private final GroupDescriptions descriptions;
   private boolean isBusy;
   private boolean isCounted;
 
@@ -44,7 +48,9 @@ final class ConsumerSession extends KafkaSession {
     leaders = new LeaderCalls(connection, thread);
     copies = new Copies(connection, thread);
     fetches = new Fetches(connection, thread, copies, leaders);
-    groups = new GroupOffsets(connection, thread, copies, leaders);
+    members = new MemberRequests(connection, thread);
+    groups = new GroupOffsets(connection, thread, copies, leaders, members);
+    descriptions = new GroupDescriptions(connection, thread, copies);
   }
 
   @Override
@@ -59,6 +65,7 @@ final class ConsumerSession extends KafkaSession {
       thread.metrics.clients().incrementAndGet();
     }
     isBusy = true;
+    members.requestBytes = request.bytes();
     if (!(request.body() instanceof ProduceRequestData)) {
       response.hold((long) HEAP_PER_BYTE * request.bytes());
     }
@@ -67,6 +74,7 @@ final class ConsumerSession extends KafkaSession {
             .thenAccept(
                 body -> {
                   isBusy = false;
+                  groups.onAnswer();
                   answer.accept(body);
                 })
             .exceptionally(
@@ -83,30 +91,21 @@ final class ConsumerSession extends KafkaSession {
       case MetadataRequestData it -> CopyMetadata.describe(thread, copies, it, version);
       case FetchRequestData it -> fetches.fetch(it);
       case ListOffsetsRequestData it -> OffsetListing.list(copies, leaders, it);
-      case FindCoordinatorRequestData it -> completedFuture(coordinator(it, version));
+      case FindCoordinatorRequestData it -> members.find(it, version);
       case OffsetCommitRequestData it -> groups.commit(it);
       case OffsetFetchRequestData _ -> groups.fetch((OffsetFetchRequest) request.wrapped());
       case ProduceRequestData _ -> refuse(request, Refusals.NO_PRODUCERS);
-      case ConsumerGroupHeartbeatRequestData _ -> completedFuture(refuseHeartbeat());
-      default -> refuse(request, Refusals.NO_MEMBERS);
+      case JoinGroupRequestData it -> members.join(it, version, request.header().clientId());
+      case SyncGroupRequestData it -> members.sync(it);
+      case HeartbeatRequestData it -> members.heartbeat(it);
+      case LeaveGroupRequestData it -> members.leave(it);
+      case ConsumerGroupHeartbeatRequestData it ->
+          members.heartbeat(it, request.header().clientId());
+      case ListGroupsRequestData it -> descriptions.list(it);
+      case DescribeGroupsRequestData it -> descriptions.describe(it);
+      case ConsumerGroupDescribeRequestData it -> descriptions.describe(it);
+      default -> refuse(request, Refusals.NO_SHARE_GROUPS);
     };
-  }
-
-  /** With no members to keep, any node can pass on a group's commits. */
-  private ApiMessage coordinator(FindCoordinatorRequestData request, short version) {
-    var self = thread.brokers.self();
-    var here = new Coordinator().setNodeId(self.nodeId()).setHost(self.host()).setPort(self.port());
-    return request.keyType() == CoordinatorType.GROUP.id()
-        ? Refusals.coordinators(request, version, here)
-        : Refusals.of(request, version);
-  }
-
-  /** librdkafka stops at this error, and would retry others in silence. */
-  private ApiMessage refuseHeartbeat() {
-    connection.report(Errors.UNSUPPORTED_VERSION.name(), Refusals.NO_MEMBERS);
-    return new ConsumerGroupHeartbeatResponseData()
-        .setErrorCode(Errors.UNSUPPORTED_VERSION.code())
-        .setErrorMessage(Refusals.NO_MEMBERS);
   }
 
   private CompletableFuture<ApiMessage> refuse(KafkaRequest request, String why) {

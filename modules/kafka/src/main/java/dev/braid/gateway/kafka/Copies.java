@@ -2,6 +2,8 @@ package dev.braid.gateway.kafka;
 
 import dev.braid.client.core.Call;
 import dev.braid.protocol.model.ClusterView;
+import dev.braid.protocol.model.GroupOffset;
+import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.model.TopicInfo;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Finds the partitioned copies of the topics that one consumer names, and remembers the latest. */
@@ -21,21 +24,40 @@ final class Copies {
   /** A lane's ID on the heap, and its share of its log's route. */
   private static final int PARTITION_BYTES = 64;
 
-  private final KafkaConnection connection;
+  private final Asker asker;
   private final PortThread thread;
 
   /** The least recently used is first. */
   private final SequencedMap<Operation.DescribeCopy, Result.Copy> known =
       new LinkedHashMap<>(16, 0.75f, true);
 
-  Copies(KafkaConnection connection, PortThread thread) {
-    this.connection = connection;
+  Copies(Asker asker, PortThread thread) {
+    this.asker = asker;
     this.thread = thread;
   }
 
   /** The name by which consumers know a copy. */
   static String nameOf(TopicInfo copy) {
     return copy.name().substring(0, copy.name().length() - Partitioning.SUFFIX.length());
+  }
+
+  /** A copy that is made again has another. */
+  static Uuid idOf(TopicInfo copy) {
+    return new Uuid(copy.createdMillis(), copy.id());
+  }
+
+  static List<TopicInfo> withGroup(ClusterView view, String group) {
+    return view.topics().stream()
+        .filter(
+            copy ->
+                view.groups().stream()
+                    .anyMatch(it -> it.topic() == copy.id() && it.name().equals(group)))
+        .toList();
+  }
+
+  CompletableFuture<Result> ensureGroup(Result.Copy copy, String group) {
+    var unplaced = new GroupSettings(GroupOffset.UNPLACED_START, true);
+    return call(new Operation.EnsureGroup(copy.topic().name(), group, unplaced));
   }
 
   /** From a node's own metadata, as in Kafka: only the copies that the caller may see. */
@@ -48,17 +70,17 @@ final class Copies {
                   if (result instanceof Result.Cluster(ClusterView view)) {
                     listing.complete(view.only(it -> it.partitioning().isPresent()));
                   } else {
-                    connection.refuse(Result.problemOf(result).message());
+                    asker.refuse(Result.problemOf(result).message());
                   }
                 });
     return listing;
   }
 
   /** On a connection of its own, with retries. */
-  CompletableFuture<Result> call(Operation operation) {
+  private CompletableFuture<Result> call(Operation operation) {
     CompletableFuture<Result> result = new CompletableFuture<>();
-    if (!connection.isClosed()) {
-      var contact = connection.caller().bootstrap();
+    if (!asker.isClosed()) {
+      var contact = asker.caller().bootstrap();
       Call.start(thread.host, contact, operation, TopicLookup.TIMEOUT_NANOS, result::complete);
     }
     return result;
@@ -112,9 +134,9 @@ final class Copies {
 
   private Found remember(Operation.DescribeCopy asked, Result.Copy copy) {
     known.put(asked, copy);
-    connection.charge(bytesOf(copy));
+    asker.charge(bytesOf(copy));
     if (known.size() > KafkaSession.MAX_TOPICS) {
-      connection.charge(-bytesOf(known.pollFirstEntry().getValue()));
+      asker.charge(-bytesOf(known.pollFirstEntry().getValue()));
     }
     return new Found(copy, Errors.NONE);
   }
@@ -125,7 +147,7 @@ final class Copies {
 
   /** The next to need it will ask the cluster. */
   void forget(String topic, String group) {
-    connection.charge(-bytesOf(known.remove(new Operation.DescribeCopy(topic, group))));
+    asker.charge(-bytesOf(known.remove(new Operation.DescribeCopy(topic, group))));
   }
 
   /** A log has not answered as it should. The client then asks for metadata, and tries again. */
@@ -139,15 +161,15 @@ final class Copies {
   private CompletableFuture<Found> refusal(Operation.DescribeCopy asked, Problem first) {
     CompletableFuture<Problem> confirmed = new CompletableFuture<>();
     String copy = asked.topic() + Partitioning.SUFFIX;
-    SecondOpinion.on(thread, connection.caller(), copy, asked, first, confirmed::complete);
+    SecondOpinion.on(thread, asker.caller(), copy, asked, first, confirmed::complete);
     Function<Problem, CompletableFuture<Found>> answer =
         problem -> {
           Errors error = errorOf(problem, !asked.group().isEmpty());
           if (error == Errors.NONE) {
-            connection.refuse(problem.message());
+            asker.refuse(problem.message());
             return new CompletableFuture<>();
           }
-          connection.report(error.name(), problem.message());
+          asker.report(error.name(), problem.message());
           return CompletableFuture.completedFuture(new Found(null, error));
         };
     return confirmed.thenCompose(answer);

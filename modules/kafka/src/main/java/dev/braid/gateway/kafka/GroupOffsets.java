@@ -1,8 +1,9 @@
 package dev.braid.gateway.kafka;
 
+import dev.braid.gateway.kafka.Membership.Speaker;
+import dev.braid.protocol.model.GroupClaim;
 import dev.braid.protocol.model.GroupInfo;
 import dev.braid.protocol.model.GroupOffset;
-import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -36,9 +38,9 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
  */
 final class GroupOffsets {
   /** It outlasts a change of leader, since librdkafka retries only twice. */
-  private static final long PATIENCE_NANOS = 5 * Clock.SECOND;
+  static final long PATIENCE_NANOS = 5 * Clock.SECOND;
 
-  private static final long RETRY_NANOS = 100 * Clock.MILLISECOND;
+  static final long RETRY_NANOS = 100 * Clock.MILLISECOND;
 
   /** Of a partition that is to be tried again, here or by the client. */
   private static final Errors AGAIN = Errors.COORDINATOR_NOT_AVAILABLE;
@@ -46,20 +48,31 @@ final class GroupOffsets {
   /** Clients retry this on the same connection. */
   private static final Errors SEND_AGAIN = Errors.COORDINATOR_LOAD_IN_PROGRESS;
 
-  private static final GroupSettings UNPLACED = new GroupSettings(GroupOffset.UNPLACED_START, true);
+  static final String NAMES = "a group's name has letters, digits, '.', '-' and '_'";
 
   private final KafkaConnection connection;
   private final Loop loop;
   private final Copies copies;
   private final LeaderCalls leaders;
+  private final MemberRequests members;
   private final SeenGrants seen;
 
   // Of the request in hand.
   private final Map<String, CompletableFuture<Result>> creations = new HashMap<>();
   private String group = "";
   private long deadline;
+  private Speaker speaker;
 
-  GroupOffsets(KafkaConnection connection, PortThread thread, Copies copies, LeaderCalls leaders) {
+  /** The last that a log has refused. */
+  private Optional<GroupClaim> refused = Optional.empty();
+
+  GroupOffsets(
+      KafkaConnection connection,
+      PortThread thread,
+      Copies copies,
+      LeaderCalls leaders,
+      MemberRequests members) {
+    this.members = members;
     this.connection = connection;
     this.loop = thread.host.loop();
     this.copies = copies;
@@ -74,14 +87,16 @@ final class GroupOffsets {
         var partition =
             new Partition(topic.name(), asked.partitionIndex(), asked.committedOffset());
         partition.note = Objects.requireNonNullElse(asked.committedMetadata(), "");
-        if (request.generationIdOrMemberEpoch() >= 0) {
-          partition.error = Errors.UNKNOWN_MEMBER_ID;
-        } else if (partition.note.length() > GroupOffset.NOTE_CHARACTERS) {
+        if (partition.note.length() > GroupOffset.NOTE_CHARACTERS) {
           partition.error = Errors.OFFSET_METADATA_TOO_LARGE;
         }
         all.add(partition);
       }
     }
+    speaker =
+        new Speaker(
+            request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
+    refused = Optional.empty();
     return run(request.groupId(), all, this::commit)
         .thenApply(_ -> new OffsetCommitResponseData().setTopics(outcomesOf(all)));
   }
@@ -105,7 +120,7 @@ final class GroupOffsets {
     group = name;
     deadline = loop.nanos() + PATIENCE_NANOS;
     if (!TopicLookup.isValidName(name)) {
-      refuse(all, Errors.INVALID_GROUP_ID, "a group's name has letters, digits, '.', '-' and '_'");
+      refuse(all, Errors.INVALID_GROUP_ID, NAMES);
     }
     return attempt(all.stream().filter(Partition::isSound).toList(), step);
   }
@@ -142,37 +157,76 @@ final class GroupOffsets {
     if (log.stream().anyMatch(it -> it.laneOffset() < 0)) {
       refuse(log, Errors.POLICY_VIOLATION, "an offset is not of this copy of " + first.topic);
       return Steps.done();
-    } else if (first.copy.group().isEmpty()) {
-      return create(log);
+    } else if (speaker.epoch() < 0) {
+      return first.copy.group().isEmpty() ? create(log) : commit(log, Optional.empty());
     }
-    return send(log, List.of()).thenCompose(result -> commitIfCurrent(log, result));
+    return members
+        .permit(group, speaker, log, refused)
+        .thenCompose(permit -> commitAsMember(log, permit))
+        .exceptionally(
+            failure -> {
+              log.forEach(it -> it.error = Rejection.in(failure).error);
+              return null;
+            });
+  }
+
+  private CompletableFuture<Void> commitAsMember(List<Partition> log, Group.Permit permit) {
+    Partition first = log.getFirst();
+    if (!permit.topics().contains(first.topic)) {
+      refuse(
+          log,
+          Errors.POLICY_VIOLATION,
+          "a member commits to " + first.topic + ", which none reads");
+    } else if (first.copy.group().isEmpty()) {
+      copies.forget(first.topic, group); // Its coordinator has made it since.
+      log.forEach(it -> it.error = AGAIN);
+    } else {
+      return commit(log, Optional.of(permit.claim()));
+    }
+    return Steps.done();
+  }
+
+  private CompletableFuture<Void> commit(List<Partition> log, Optional<GroupClaim> claim) {
+    return send(log, List.of(), claim).thenCompose(result -> commitIfCurrent(log, claim, result));
+  }
+
+  /** A member asks its coordinator again, which may have made another claim meanwhile. */
+  private CompletableFuture<Void> onUncommitted(
+      List<Partition> log, Optional<GroupClaim> claim, Result result) {
+    if (result instanceof Result.Fenced && claim.isEmpty()) {
+      refuse(log, Errors.UNKNOWN_MEMBER_ID, "only its members may commit, while it has any");
+      return members.wake(group);
+    }
+    refused = result instanceof Result.Fenced ? claim : refused;
+    onFailure(log, result);
+    return Steps.done();
   }
 
   /**
    * If the group has moved since this connection last knew, the request may be one that its client
    * gave up long ago. Only a client that is still there will send it again.
    */
-  private CompletableFuture<Void> commitIfCurrent(List<Partition> log, Result asked) {
+  private CompletableFuture<Void> commitIfCurrent(
+      List<Partition> log, Optional<GroupClaim> claim, Result asked) {
     int id = groupOf(log.getFirst());
     if (!(asked instanceof Result.Offsets(List<GroupOffset> now)) || loop.nanos() >= deadline) {
-      onFailure(log, asked);
-      return Steps.done();
+      return onUncommitted(log, claim, asked);
     } else if (!seen.areUnchanged(id, now)) {
       log.forEach(it -> it.error = SEND_AGAIN);
-      if (!connection.hasUnread()) { // What is already here may be just as old.
-        seen.learn(id, now);
-      }
+      seen.show(id, now);
       return Steps.done();
     }
-    return send(log, now)
+    return send(log, now, claim)
         .thenCompose(
-            result -> {
-              if (result instanceof Result.Written) {
-                return send(log, List.of()).thenAccept(after -> learn(id, after));
-              }
-              onFailure(log, result);
-              return Steps.done();
-            });
+            result ->
+                result instanceof Result.Written
+                    ? send(log, List.of(), claim).thenAccept(after -> learn(id, after))
+                    : onUncommitted(log, claim, result));
+  }
+
+  /** Of any request. */
+  void onAnswer() {
+    seen.onAnswer();
   }
 
   private void learn(int id, Result result) {
@@ -182,7 +236,8 @@ final class GroupOffsets {
   }
 
   /** With no grants it changes nothing, and is answered with the current ones. */
-  private CompletableFuture<Result> send(List<Partition> log, List<GroupOffset> current) {
+  private CompletableFuture<Result> send(
+      List<Partition> log, List<GroupOffset> current, Optional<GroupClaim> claim) {
     List<GroupOffset> offsets = new ArrayList<>();
     for (Partition it : log) {
       long grant = current.isEmpty() ? 0 : current.get(offsets.size()).grant();
@@ -190,7 +245,7 @@ final class GroupOffsets {
     }
     Partition first = log.getFirst();
     return leaders.askLeader(
-        new Operation.CommitOffsets(first.lane(), first.topicId(), groupOf(first), offsets));
+        new Operation.CommitOffsets(first.lane(), first.topicId(), groupOf(first), offsets, claim));
   }
 
   private static int groupOf(Partition partition) {
@@ -202,8 +257,7 @@ final class GroupOffsets {
     Partition first = log.getFirst();
     CompletableFuture<Result> created =
         creations.computeIfAbsent(
-            first.copy.topic().name(),
-            copy -> copies.call(new Operation.EnsureGroup(copy, group, UNPLACED)));
+            first.copy.topic().name(), _ -> copies.ensureGroup(first.copy, group));
     return created.thenAccept(
         result -> {
           creations.remove(first.copy.topic().name());
@@ -253,12 +307,9 @@ final class GroupOffsets {
         .listAll()
         .thenApply(
             view -> {
-              for (TopicInfo copy : view.topics()) {
-                if (view.groups().stream()
-                    .anyMatch(it -> it.topic() == copy.id() && it.name().equals(asked.groupId()))) {
-                  IntStream.range(0, copy.startingLanes())
-                      .forEach(it -> all.add(unknown(Copies.nameOf(copy), it)));
-                }
+              for (TopicInfo copy : Copies.withGroup(view, asked.groupId())) {
+                IntStream.range(0, copy.startingLanes())
+                    .forEach(it -> all.add(unknown(Copies.nameOf(copy), it)));
               }
               return all;
             });
@@ -281,9 +332,7 @@ final class GroupOffsets {
         .thenAccept(
             result -> {
               if (result instanceof Result.Offsets(List<GroupOffset> found)) {
-                if (!connection.hasUnread()) {
-                  seen.learn(groupOf(first), found);
-                }
+                seen.show(groupOf(first), found);
                 for (int i = 0; i < log.size(); i++) {
                   log.get(i).offset = log.get(i).shown(found.get(i).offset());
                   log.get(i).note = found.get(i).note();

@@ -27,7 +27,7 @@ final class LeaderCalls {
 
   private static final int LINK_BYTES = 32 << 10;
 
-  private final KafkaConnection connection;
+  private final Asker asker;
   private final PortThread thread;
   private final Map<Address, Line> lines = new HashMap<>();
 
@@ -36,8 +36,8 @@ final class LeaderCalls {
 
   private long lastCall;
 
-  LeaderCalls(KafkaConnection connection, PortThread thread) {
-    this.connection = connection;
+  LeaderCalls(Asker asker, PortThread thread) {
+    this.asker = asker;
     this.thread = thread;
   }
 
@@ -65,7 +65,7 @@ final class LeaderCalls {
   }
 
   private CompletableFuture<Result> ask(Address node, Operation operation) {
-    return connection.isClosed()
+    return asker.isClosed()
         ? new CompletableFuture<>()
         : lines.computeIfAbsent(node, Line::new).call(operation);
   }
@@ -83,11 +83,11 @@ final class LeaderCalls {
     private long quietSince;
 
     Line(Address node) {
-      Contact contact = connection.caller().bootstrap();
+      Contact contact = asker.caller().bootstrap();
       this.node = node;
       this.link =
           new Link(thread.host, contact, contact.clusterId().get(), Ids.NO_NODE, node, this);
-      connection.charge(LINK_BYTES);
+      asker.charge(LINK_BYTES);
     }
 
     CompletableFuture<Result> call(Operation operation) {
@@ -127,10 +127,10 @@ final class LeaderCalls {
     @Override
     public void onLost(Link lost) {
       lines.remove(node);
-      connection.charge(-LINK_BYTES);
+      asker.charge(-LINK_BYTES);
       List<CompletableFuture<Result>> unanswered = List.copyOf(calls.values());
       calls.clear();
-      if (!connection.isClosed()) {
+      if (!asker.isClosed()) {
         Result failure = Result.Failed.of(Problem.Code.UNAVAILABLE, "no answer from " + node);
         unanswered.forEach(it -> it.complete(failure));
       }

@@ -10,8 +10,8 @@ import java.util.Map;
  * grant undoes no other, however long it was on its way.
  */
 final class SeenGrants {
-  /** More than one request can name. */
-  private static final int MOST = 16_384;
+  /** More than twice what one request can name. */
+  private static final int MOST = 32_768;
 
   private static final int ENTRY_BYTES = 96;
 
@@ -19,6 +19,11 @@ final class SeenGrants {
 
   private final KafkaConnection connection;
   private final Map<Cursor, Long> grants = new HashMap<>();
+
+  /** They do not count yet, since the requests that were already here may be just as old. */
+  private final Map<Cursor, Long> shown = new HashMap<>();
+
+  private int charged;
 
   SeenGrants(KafkaConnection connection) {
     this.connection = connection;
@@ -33,12 +38,33 @@ final class SeenGrants {
                     || grants.getOrDefault(new Cursor(group, it.lane()), 0L) == it.grant());
   }
 
+  /** After its own commit. */
   void learn(int group, List<GroupOffset> now) {
-    int before = grants.size();
-    if (before > MOST) {
-      grants.clear();
+    now.forEach(it -> shown.remove(new Cursor(group, it.lane())));
+    put(grants, group, now);
+  }
+
+  /** After an answer that changed nothing. */
+  void show(int group, List<GroupOffset> now) {
+    put(shown, group, now);
+  }
+
+  /** Sarama fetches on the same connection, so a request is waiting at each commit's answer. */
+  void onAnswer() {
+    if (!shown.isEmpty() && !connection.hasUnread()) {
+      grants.putAll(shown);
+      shown.clear();
     }
-    now.forEach(it -> grants.put(new Cursor(group, it.lane()), it.grant()));
-    connection.charge((long) ENTRY_BYTES * (grants.size() - before));
+  }
+
+  private void put(Map<Cursor, Long> into, int group, List<GroupOffset> now) {
+    if (grants.size() + shown.size() > MOST) {
+      grants.clear();
+      shown.clear();
+    }
+    now.forEach(it -> into.put(new Cursor(group, it.lane()), it.grant()));
+    int size = grants.size() + shown.size();
+    connection.charge((long) ENTRY_BYTES * (size - charged));
+    charged = size;
   }
 }

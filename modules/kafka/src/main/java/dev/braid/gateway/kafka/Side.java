@@ -29,12 +29,15 @@ enum Side {
           entry(ApiKeys.LIST_OFFSETS, new Versions(1, 1, 6)),
           entry(ApiKeys.OFFSET_COMMIT, new Versions(1, 1, 9)),
           entry(ApiKeys.OFFSET_FETCH, new Versions(1, 1, 9)),
-          // These are only refused. If they were not offered, librdkafka would wait in silence.
           entry(ApiKeys.JOIN_GROUP, new Versions(0, 0, 5)),
           entry(ApiKeys.SYNC_GROUP, new Versions(0, 0, 3)),
           entry(ApiKeys.HEARTBEAT, new Versions(0, 0, 3)),
           entry(ApiKeys.LEAVE_GROUP, new Versions(0, 0, 2)),
           entry(ApiKeys.CONSUMER_GROUP_HEARTBEAT, new Versions(0, 0, 1)),
+          entry(ApiKeys.CONSUMER_GROUP_DESCRIBE, new Versions(0, 0, 0)),
+          entry(ApiKeys.DESCRIBE_GROUPS, new Versions(0, 0, 5)),
+          entry(ApiKeys.LIST_GROUPS, new Versions(0, 0, 5)),
+          // It is only refused. If it were not offered, a client might wait in silence.
           entry(ApiKeys.SHARE_GROUP_HEARTBEAT, new Versions(1, 1, 1))));
 
   /** librdkafka infers record formats and codecs from versions that it never sends. */

@@ -27,13 +27,13 @@ final class Steps {
     return CompletableFuture.allOf(items.stream().map(step).toArray(CompletableFuture<?>[]::new));
   }
 
-  /** It never ends if the connection has closed by then. */
-  static CompletableFuture<Void> pause(KafkaConnection connection, Loop loop, long nanos) {
+  /** It never ends if the asker has closed by then. */
+  static CompletableFuture<Void> pause(Asker asker, Loop loop, long nanos) {
     CompletableFuture<Void> end = new CompletableFuture<>();
     loop.schedule(
         nanos,
         () -> {
-          if (!connection.isClosed()) {
+          if (!asker.isClosed()) {
             end.complete(null);
           }
         });

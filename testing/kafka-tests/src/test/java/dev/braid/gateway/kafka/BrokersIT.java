@@ -72,7 +72,7 @@ class BrokersIT {
 
   @Test
   void aNodeBehindMappedPortsNamesTheOutsideOne(@TempDir Path folder) throws IOException {
-    Launch launch = Launch.DEFAULT.withSettings(Map.of("kafka", "on"));
+    Launch launch = Launch.DEFAULT.withSettings(Map.of("kafka", "on", "kafka-consumers", "on"));
     try (LocalCluster lone = LocalCluster.found(folder, 1, launch);
         var mapped = new ServerSocket(Ports.reserve(), 50, InetAddress.getLoopbackAddress())) {
       LocalNode node = lone.node(1);
@@ -85,6 +85,11 @@ class BrokersIT {
       var answer = ask(lone.addressesOf("kafka").getFirst(), "apache-kafka-java", "4.4.0");
       assertThat(addresses(answer, Brokers.LEADER))
           .containsExactly(outside.host() + ":" + (outside.port() + 3_000));
+      try (RawClient consumer = new RawClient(lone.addressesOf("kafka-consumers").getFirst())) {
+        consumer.send(new MetadataRequestData(), 9);
+        assertThat(addresses((MetadataResponseData) consumer.receive(), node.id()))
+            .containsExactly(outside.host() + ":" + (outside.port() + 4_000));
+      }
     }
   }
 

@@ -48,6 +48,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -228,6 +229,10 @@ class ConsumerPortIT {
           .containsOnly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
       assertThat(consumer.committed(Set.of(first)).get(first).offset()).isEqualTo(start + 1);
       assertThat(commit(old, start + 9)).isEqualTo(Errors.NONE);
+
+      var behind = new MetadataRequestData(); // As Sarama's next fetch always is.
+      assertThat(commit(unused, start, behind)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      assertThat(commit(unused, start, behind)).isEqualTo(Errors.NONE);
     }
     StockClient.PYTHON.assumeInstalled();
     String blind =
@@ -238,11 +243,17 @@ class ConsumerPortIT {
     }
   }
 
-  private Errors commit(RawClient client, long offset) throws Exception {
+  private Errors commit(RawClient client, long offset, ApiMessage... behind) throws Exception {
     var place = new OffsetCommitRequestPartition().setCommittedOffset(offset);
     var places = new OffsetCommitRequestTopic().setName(topic).setPartitions(List.of(place));
     client.send(new OffsetCommitRequestData().setGroupId("reports").setTopics(List.of(places)), 8);
+    for (ApiMessage next : behind) {
+      client.send(next, 8);
+    }
     var answer = (OffsetCommitResponseData) client.receive();
+    for (var _ : behind) {
+      client.receive();
+    }
     return Errors.forCode(answer.topics().getFirst().partitions().getFirst().errorCode());
   }
 
@@ -305,22 +316,11 @@ class ConsumerPortIT {
     }
     assertKcatSays("Invalid topic", "-C", "-t", topic);
     cluster.copy(topic, 1);
-    for (String protocol : List.of("classic", "consumer")) {
-      try (var member = consumer("group.protocol", protocol)) {
-        member.unsubscribe();
-        member.subscribe(List.of(topic));
-        assertRefused(
-            polling(member),
-            protocol.equals("classic") ? "policy" : "CONSUMER group protocol",
-            Refusals.NO_MEMBERS);
-      }
-    }
-    assertKcatSays("Policy violation", "-G", "reports", topic);
     Map<String, Object> settings =
         Map.of("bootstrap.servers", cluster.consumerPorts(), "group.id", "reports");
     try (var sharer = new KafkaShareConsumer<>(settings, BYTES, BYTES)) {
       sharer.subscribe(List.of(topic));
-      assertRefused(() -> sharer.poll(MOMENT), "policy", Refusals.NO_MEMBERS);
+      assertRefused(() -> sharer.poll(MOMENT), "policy", Refusals.NO_SHARE_GROUPS);
     }
     for (String idempotence : List.of("true", "false")) {
       Map<String, Object> wrongPort =

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -55,6 +56,47 @@ class ConsumerRightsIT {
     assertThat(contentOf(cluster.processes.node(1).log().toFile()))
         .containsPattern("AUDIT: reader at \\S+ did EnsureGroup")
         .contains("sourcer may not consume topic " + topic + ".partitions");
+  }
+
+  @Test
+  void aGroupsMembersAreOnePrincipalsAndAnotherMayUseItsNameElsewhere() {
+    String other = cluster.newTopic(1);
+    for (String each : List.of(topic, other)) {
+      cluster.send(each, 1);
+      cluster.copy(each, 1);
+    }
+    cluster.authority().addRule("allow rival consume " + topic + ".partitions group shared");
+    cluster.authority().addRule("allow tenant consume " + other + ".partitions group shared");
+    cluster.authority().addRule("quota owner groups 1");
+    cluster.authority().addRule("allow owner consume " + topic + ".partitions group shared*");
+    String rival = cluster.token("rival");
+    String tenant = cluster.token("tenant");
+    String owner = cluster.token("owner");
+    await("the rules", () -> RawClient.accepts(cluster.port(1), cluster.authorityFile(), owner));
+
+    try (var first = member(owner, "shared", topic);
+        var elsewhere = member(tenant, "shared", other);
+        var second = member(rival, "shared", topic);
+        var otherGroup = member(owner, "theirs", topic);
+        var overQuota = member(owner, "shared-2", topic)) {
+      assertThat(first.poll(LIMIT)).hasSize(1);
+      var generation = first.groupMetadata();
+      assertThat(elsewhere.poll(LIMIT)).hasSize(1);
+      for (var denied : List.of(second, otherGroup)) {
+        assertThatThrownBy(() -> denied.poll(LIMIT))
+            .isInstanceOf(GroupAuthorizationException.class);
+      }
+      assertThatThrownBy(() -> overQuota.poll(LIMIT)).hasMessageContaining("policy");
+      first.commitSync();
+      assertThat(first.groupMetadata()).isEqualTo(generation);
+    }
+  }
+
+  private KafkaConsumer<String, String> member(String token, String group, String of) {
+    var member = consumer(token, group);
+    member.unsubscribe();
+    member.subscribe(List.of(of));
+    return member;
   }
 
   private KafkaConsumer<String, String> consumer(String token, String group) {

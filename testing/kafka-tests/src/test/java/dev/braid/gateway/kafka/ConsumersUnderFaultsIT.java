@@ -1,15 +1,10 @@
 package dev.braid.gateway.kafka;
 
 import static dev.braid.gateway.kafka.KafkaCluster.await;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
-import dev.braid.client.Producer;
-import dev.braid.client.ProducerOptions;
 import dev.braid.protocol.model.LaneInfo;
-import dev.braid.protocol.model.Message;
-import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Partitioner;
 import dev.braid.server.local.LocalNode;
 import java.io.IOException;
@@ -17,9 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,14 +25,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class ConsumersUnderFaultsIT {
   @RegisterExtension static final KafkaCluster cluster = KafkaCluster.forConsumers(3, false);
 
-  private record Send(Message message, CompletableFuture<MessageId> id) {}
-
   private final String topic = cluster.newTopic(1);
   private final Path database = cluster.folder.resolve("ledger.db");
   private final List<Program> programs = new ArrayList<>();
   private final List<Path> runs = new ArrayList<>();
-  private final List<Send> sends = new ArrayList<>();
-  private volatile int sent;
   private Program ledger;
   private Program reports;
 
@@ -55,14 +43,13 @@ class ConsumersUnderFaultsIT {
     cluster.admin.createPartitions(topic, 12, Partitioner.SUB_KEY);
     Program copier = startCopier();
     startReaders();
-    AtomicBoolean isOver = new AtomicBoolean();
-    var sale = CompletableFuture.runAsync(() -> trade(isOver), Thread.ofPlatform()::start);
-    try {
+    Sale sale = new Sale(cluster, topic, 1);
+    try (sale) {
       awaitReaders(1);
       for (LocalNode node : List.of(cluster.processes.node(2), cluster.processes.node(3))) {
         cluster.admin.splitLane(cluster.openLanes(topic).getFirst().id(), 2);
         node.kill();
-        awaitReaders(sent + 1);
+        awaitReaders(sale.sent() + 1);
         node.start();
         copier.close();
         copier = startCopier();
@@ -70,32 +57,15 @@ class ConsumersUnderFaultsIT {
         reports.close();
         startReaders();
         cluster.awaitHealthy();
-        awaitReaders(sent + 1);
+        awaitReaders(sale.sent() + 1);
       }
       await("both splits", () -> cluster.openLanes(topic).size() == 3);
       cluster.admin.mergeLanes(cluster.openLanes(topic).stream().map(LaneInfo::id).toList());
-      awaitReaders(sent + 1);
-    } finally {
-      isOver.set(true);
+      awaitReaders(sale.sent() + 1);
     }
-    sale.join();
-    awaitReaders(sent);
+    awaitReaders(sale.sent());
     programs.forEach(Program::close);
-    judge();
-  }
-
-  /** Two in three are the hot merchant's. Some orders last through every fault. */
-  private void trade(AtomicBoolean isOver) {
-    var options = ProducerOptions.DEFAULT.withDeadline(KafkaCluster.LIMIT);
-    try (Producer producer = cluster.braid.producer(topic, options)) {
-      for (int i = 0; !isOver.get(); sent = ++i) {
-        String key = i % 3 > 0 ? "hot" : "shop" + i % 50;
-        String order = "order" + (i % 2 == 0 ? i % 101 : i / 40);
-        Message message = Message.of(key, order, ("event" + i).getBytes(UTF_8));
-        sends.add(new Send(message, producer.send(message)));
-        LockSupport.parkNanos(2_000_000);
-      }
-    }
+    judge(sale);
   }
 
   private Program start(List<String> command) throws IOException {
@@ -104,8 +74,7 @@ class ConsumersUnderFaultsIT {
   }
 
   private Program startCopier() throws IOException {
-    String seeds = "--seeds=" + KafkaCluster.joined(cluster.processes.seeds());
-    return start(StockClient.java("dev.braid.cli.BraidMain", "partitions", "run", seeds));
+    return start(cluster.copierCommand());
   }
 
   private void startReaders() throws IOException {
@@ -145,19 +114,12 @@ class ConsumersUnderFaultsIT {
         .count();
   }
 
-  private void judge() throws Exception {
-    Path file = cluster.folder.resolve("sent.txt");
-    Files.write(file, sends.stream().map(ConsumersUnderFaultsIT::lineOf).toList());
+  private void judge(Sale sale) throws Exception {
+    Path file = sale.record();
     List<String> command = new ArrayList<>(List.of(StockClient.PYTHON.path(), "judge_readers.py"));
     command.addAll(List.of("" + file, "" + database));
     runs.forEach(it -> command.add("" + it));
     assertThat(start(command).awaitOutput().strip())
-        .isEqualTo("%1$d sent, %1$d booked, 0 faults", sends.size());
-  }
-
-  private static String lineOf(Send send) {
-    Message it = send.message;
-    return String.join(
-        " ", it.key(), it.subKey(), new String(it.value(), UTF_8), "" + send.id.join());
+        .isEqualTo("%1$d sent, %1$d booked, 0 faults", sale.sent());
   }
 }

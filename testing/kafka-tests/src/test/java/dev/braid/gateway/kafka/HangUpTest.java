@@ -33,7 +33,8 @@ class HangUpTest {
               node.gateway.node().address().port()),
           node.gateway.metrics(KafkaPort.SETTING).register("producer"),
           new HashMap<>(),
-          new SubKeyHeaders());
+          new SubKeyHeaders(),
+          null);
 
   /** Its producers' lookups outlive its connection, and must be paid for until they end. */
   @Test

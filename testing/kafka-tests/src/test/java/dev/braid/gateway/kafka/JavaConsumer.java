@@ -52,7 +52,7 @@ public final class JavaConsumer {
     }
   }
 
-  private static String lineOf(ConsumerRecord<String, String> it) {
+  static String lineOf(ConsumerRecord<String, String> it) {
     String subKey = new String(it.headers().lastHeader("braid-sub-key").value(), UTF_8);
     String id = new String(it.headers().lastHeader("braid-id").value(), UTF_8);
     return "%d %d %s %s %s %s\n"

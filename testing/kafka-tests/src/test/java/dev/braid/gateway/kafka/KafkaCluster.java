@@ -15,6 +15,7 @@ import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Partitioner;
+import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalCluster;
@@ -146,6 +147,22 @@ final class KafkaCluster implements BeforeAllCallback, AfterAllCallback {
     if (copier == null) {
       copier = Thread.ofPlatform().start(this::runCopier);
     }
+  }
+
+  List<String> copierCommand() {
+    return StockClient.java(
+        "dev.braid.cli.BraidMain", "partitions", "run", "--seeds=" + joined(processes.seeds()));
+  }
+
+  /** A name of a group that this node coordinates while all are up. */
+  String groupAt(int node, String prefix) {
+    var all =
+        processes.nodes().stream().map(it -> new Routes.ToNode(it.id(), it.address())).toList();
+    return IntStream.iterate(0, it -> it + 1)
+        .mapToObj(it -> prefix + "-" + it)
+        .filter(it -> Coordinator.nodeOf(it, all).orElseThrow().node() == node)
+        .findFirst()
+        .orElseThrow();
   }
 
   private void runCopier() {

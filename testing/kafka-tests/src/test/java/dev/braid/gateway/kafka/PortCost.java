@@ -23,7 +23,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /**
  * Three producers send to three nodes at a fixed rate, natively and through the port in turn. A
  * send's latency runs from when it was due until its acknowledgement. With {@code READERS} set, it
- * runs until a worker has it, or a Kafka consumer of a copy.
+ * runs until a worker has it, or a Kafka consumer: of a copy, or of a Kafka broker behind a bridge.
  */
 public final class PortCost {
   private static final int NODES = 3;
@@ -34,6 +34,11 @@ public final class PortCost {
   interface Sender extends Function<Message, CompletableFuture<?>> {}
 
   private final KafkaCluster cluster = KafkaCluster.forConsumers(NODES, false);
+  private final StockBroker broker = new StockBroker(cluster);
+
+  /** The copier, the bridge and Kafka, if they run. */
+  private final List<Program> helpers = new ArrayList<>();
+
   private final Random random = new Random(1);
 
   private PortCost() {}
@@ -62,6 +67,10 @@ public final class PortCost {
         }
       }
     } finally {
+      helpers.forEach(Program::close);
+      if (broker.admin != null) {
+        broker.afterAll(null);
+      }
       cluster.afterAll(null);
     }
   }
@@ -74,15 +83,20 @@ public final class PortCost {
     return ways;
   }
 
-  private Map<String, List<Sender>> readers(Braid braid) {
+  private Map<String, List<Sender>> readers(Braid braid) throws Exception {
     Readers readers = new Readers(cluster, braid);
     String plain = cluster.newTopic(12);
     String copied = cluster.newTopic(12);
     readers.startWorker(plain);
-    readers.startConsumer(copied);
+    String bridged = cluster.newTopic(12);
+    broker.beforeAll(null);
+    helpers.add(broker.process);
+    helpers.add(readers.startConsumer(broker, copied));
+    helpers.add(readers.startBridge(broker, bridged));
     Map<String, List<Sender>> ways = new LinkedHashMap<>();
     ways.put("native", nodes().mapToObj(_ -> readers.senderTo(plain)).toList());
     ways.put("kafka", nodes().mapToObj(_ -> readers.senderTo(copied)).toList());
+    ways.put("bridge", nodes().mapToObj(_ -> readers.senderTo(bridged)).toList());
     return ways;
   }
 
@@ -118,6 +132,7 @@ public final class PortCost {
     random.nextBytes(value);
     List<CompletableFuture<Long>> waits = new ArrayList<>();
     long cpuBefore = nodesCpuNanos();
+    long helpersBefore = helpersCpuNanos();
     long start = System.nanoTime();
     for (int i = 0; i < SECONDS * perSecond; i++) {
       long due = start + i * 1_000_000_000L / perSecond;
@@ -130,9 +145,18 @@ public final class PortCost {
     }
     long[] nanos = waits.stream().mapToLong(CompletableFuture::join).toArray();
     double cpuMicros = (nodesCpuNanos() - cpuBefore) / 1e3 / nanos.length;
+    double helpersMicros = (helpersCpuNanos() - helpersBefore) / 1e3 / nanos.length;
     Arrays.sort(nanos);
-    return "median %6.1f ms  p99 %6.1f ms  nodes' CPU %8.1f us a message"
-        .formatted(nanos[nanos.length / 2] / 1e6, nanos[nanos.length * 99 / 100] / 1e6, cpuMicros);
+    return "median %6.1f ms  p99 %6.1f ms  CPU for a message: nodes' %8.1f us, others' %8.1f us"
+        .formatted(
+            nanos[nanos.length / 2] / 1e6,
+            nanos[nanos.length * 99 / 100] / 1e6,
+            cpuMicros,
+            helpersMicros);
+  }
+
+  private long helpersCpuNanos() {
+    return helpers.stream().mapToLong(Program::cpuNanos).sum();
   }
 
   private long nodesCpuNanos() {

@@ -61,6 +61,10 @@ final class Program implements AutoCloseable {
     return contentOf(output.toFile());
   }
 
+  long cpuNanos() {
+    return process.info().totalCpuDuration().orElseThrow().toNanos();
+  }
+
   void requireRunning() {
     assertThat(process.isAlive()).as(this::outputSoFar).isTrue();
   }

@@ -3,12 +3,14 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.protocol.codec.ByteSlice;
+import dev.braid.protocol.model.GroupClaim;
 import dev.braid.protocol.model.GroupOffset;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LaneOffset;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
+import dev.braid.protocol.model.PartitionHolder;
 import dev.braid.protocol.model.PartitionPage;
 import dev.braid.protocol.model.Partitioner;
 import dev.braid.protocol.model.Partitioning;
@@ -22,7 +24,10 @@ import dev.braid.protocol.wire.Result;
 import dev.braid.sim.cluster.SimNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +36,10 @@ import org.junit.jupiter.api.Test;
 class PartitionOffsetsTest {
   private static final String COPY = Shop.TOPIC + Partitioning.SUFFIX;
   private static final String GROUP = "reports";
+  private static final Result WRITTEN = new Result.Written();
+  private static final Result FENCED = new Result.Fenced();
+  private static final Optional<PartitionHolder.Member> MEMBER =
+      Optional.of(new PartitionHolder.Member("", "one", "", "", true, "range", 1, 9_000, 9_000, 1));
 
   private final Shop shop = Shop.byHand(3, 1);
   private LaneInfo lane;
@@ -59,6 +68,66 @@ class PartitionOffsetsTest {
 
     assertThat(shop.admin.call(late)).isInstanceOf(Result.Offsets.class);
     assertThat(List.of(place().offset(), place().note())).isEqualTo(List.of(8L, "at 8"));
+  }
+
+  @Test
+  void aDeposedCoordinatorNeitherClaimsNorCommitsEvenAfterAPowerCut() {
+    GroupClaim first = new GroupClaim(7, 1);
+    GroupClaim second = new GroupClaim(8, 2);
+    assertThat(claim(first, 0, true, MEMBER)).isEqualTo(WRITTEN);
+    assertThat(shop.admin.call(commitOf(3, Optional.of(first)))).isEqualTo(WRITTEN);
+    assertThat(claim(second, 0, true, MEMBER)).as("it has not read the first").isEqualTo(FENCED);
+    assertThat(claim(second, 1, true, MEMBER)).isEqualTo(WRITTEN);
+    shop.run(400); // A checkpoint has it too.
+    shop.cluster.nodes().forEach(it -> it.machine().losePower());
+    shop.cluster.nodes().forEach(SimNode::start);
+    shop.cluster.awaitWhole();
+
+    assertThat(claim(new GroupClaim(7, 9), 0, true, MEMBER)).isEqualTo(FENCED);
+    assertThat(shop.admin.call(commitOf(8, Optional.of(first)))).isEqualTo(FENCED);
+    assertThat(shop.admin.call(commitOf(8))).as("with no claim").isEqualTo(FENCED);
+    assertThat(place().offset()).isEqualTo(3);
+
+    assertThat(claim(new GroupClaim(8, 3), 1, true, Optional.empty())).isEqualTo(WRITTEN);
+    assertThat(claim(second, 1, true, MEMBER)).as("its own, late").isEqualTo(FENCED);
+    assertThat(shop.admin.call(commitOf(8, Optional.of(second)))).isEqualTo(FENCED);
+    assertThat(shop.admin.call(commitOf(8))).isEqualTo(WRITTEN);
+  }
+
+  /** Both pass the leader's first look, so only the check as it is applied can stop the commit. */
+  @Test
+  void aCommitThatFollowsTheNextClaimIntoTheLogIsRefused() {
+    claim(new GroupClaim(7, 1), 0, true, MEMBER);
+    var next = List.of(new PartitionHolder(new GroupClaim(7, 2), true, MEMBER));
+    var claim =
+        new Operation.ClaimPartitions(
+            lane.id(), lane.topic(), group(), List.of(lane.id()), next, 0);
+    Operation commit = commitOf(3, Optional.of(new GroupClaim(7, 1)));
+    SimNode leader = cutOffTheLeader();
+    Map<Operation, Result> answers = new HashMap<>();
+    for (Operation it : List.of(claim, commit)) {
+      shop.admin.startOn(leader, it, answer -> answers.put(it, answer));
+      shop.run(0.02);
+    }
+    assertThat(answers).isEmpty();
+    shop.world.network().heal();
+    shop.run(1);
+    assertThat(answers).isEqualTo(Map.of(claim, WRITTEN, commit, FENCED));
+  }
+
+  @Test
+  void membersThatNeverCommitHoldNoRetention() {
+    var brief = TopicSettings.DEFAULT.withSplitting(false).withRetention(Duration.ofSeconds(1));
+    claim(new GroupClaim(7, 1), 0, false, MEMBER);
+    done(new Operation.AlterTopic(COPY, brief));
+    shop.run(20);
+    assertThat(List.of(read(0).start(), place().offset())).containsExactly(10L, GroupOffset.NONE);
+
+    claim(new GroupClaim(7, 2), 0, true, MEMBER);
+    write(5, 1);
+    shop.run(20);
+    assertThat(read(10).page().deliveries()).hasSize(5);
+    assertThat(shop.admin.call(commitOf(15, Optional.of(new GroupClaim(7, 2))))).isEqualTo(WRITTEN);
   }
 
   @Test
@@ -151,13 +220,8 @@ class PartitionOffsetsTest {
   /** It would refuse an offset that the next leader has given, or list an end that is old. */
   @Test
   void aLeaderThatIsCutOffSaysNothingOfTheEnd() {
-    SimNode old = shop.cluster.leaderOf(lane.log());
     int group = group();
-    shop.world
-        .network()
-        .partition(
-            List.of(old.machine()),
-            shop.cluster.nodes().stream().filter(it -> it != old).map(SimNode::machine).toList());
+    SimNode old = cutOffTheLeader();
     List<Result> answers = new ArrayList<>();
     List<Long> lanes = List.of(lane.id());
     for (Operation question :
@@ -179,6 +243,16 @@ class PartitionOffsetsTest {
       write(10, 50_000);
     }
     assertThat(shop.marks("log.evicted")).isPositive();
+  }
+
+  private SimNode cutOffTheLeader() {
+    SimNode old = shop.cluster.leaderOf(lane.log());
+    shop.world
+        .network()
+        .partition(
+            List.of(old.machine()),
+            shop.cluster.nodes().stream().filter(it -> it != old).map(SimNode::machine).toList());
+    return old;
   }
 
   private void done(Operation command) {
@@ -220,8 +294,23 @@ class PartitionOffsetsTest {
     return shop.admin.call(fetch, Result.Offsets.class).offsets().getFirst();
   }
 
+  private Result claim(
+      GroupClaim claim,
+      long highestRead,
+      boolean retains,
+      Optional<PartitionHolder.Member> member) {
+    var holder = new PartitionHolder(claim, retains, member);
+    return shop.admin.call(
+        new Operation.ClaimPartitions(
+            lane.id(), lane.topic(), group(), List.of(lane.id()), List.of(holder), highestRead));
+  }
+
   private Operation commitOf(long offset) {
+    return commitOf(offset, Optional.empty());
+  }
+
+  private Operation commitOf(long offset, Optional<GroupClaim> claim) {
     var next = new GroupOffset(lane.id(), place().grant(), offset, "at " + offset);
-    return new Operation.CommitOffsets(lane.id(), lane.topic(), group(), List.of(next));
+    return new Operation.CommitOffsets(lane.id(), lane.topic(), group(), List.of(next), claim);
   }
 }

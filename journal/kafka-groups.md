@@ -1,0 +1,36 @@
+# Kafka's groups
+
+**Problem.** [The consumers' port](kafka-consumers.md) refused `subscribe`, which Spring, Connect and most programs use. A group needs a coordinator, whose successor must know the members: in [the trial](trials/kafka-consumers/RESULTS.md), one that forgot them caused up to 5,226 repeats, against 4. And an old coordinator or member must never commit.
+
+## Where the members are kept
+
+Only the last was built. The others were judged by reasoning.
+
+| way | result |
+| --- | --- |
+| a small topic, whose lanes' leaders coordinate | The plan. It needs a hidden topic, hourly rewrites and a replay. And it fences only the membership: a commit goes to another log, which would need the generation as well |
+| the controller | Every node would hear of every rebalance, with up to 1,024 partitions for each topic |
+| **each partition's cursor** | The log that applies a commit has the claim beside the offset. Quotas, rights, seeks and deletes need nothing new. But a rebalance writes to every log of the group's topics, and a member with no partition is not kept |
+
+A coordinator writes a *claim*, with each partition's member, before it tells anybody of an assignment. A commit names the claim, and the log refuses any other. So a successor reads the offsets only after the last commit that its predecessor can make.
+
+A coordinator may replace only its own claims, and those that it read as it took over. It writes once before it answers anybody. So it does not matter to safety which node thinks that it coordinates, and the name is simply hashed over the nodes that are up. There is no election and no lease.
+At any doubt a coordinator forgets the group, and its members' next requests load it again. That one path serves a pause, a move, a seek, a delete and a failed write.
+
+## Whose group
+
+Kafka's names are the cluster's, and Braid's are a topic's. If a name alone made the group, a tenant with the right to any group of its own topic could join another's, and rebalance it for ever. So a group is a principal and a name, and two of them may not read one topic. The price is that members cannot have a principal each.
+
+## A group that never commits
+
+The claim needs a cursor, so the first member makes the Braid group. A ledger that keeps its offsets in its database would then hold the copy's retention for ever. So a holder says whether the group retains, which it does from its first commit. Until then its cursors follow the start of their partitions, and report no lag, which would raise an alert that nothing could end.
+
+## Smaller choices
+
+- What can be refused is refused at the join. librdkafka answers a failed SyncGroup by joining again.
+- With KIP-848, a commit in an older epoch counts if the member has held those partitions ever since. Otherwise a commit that crossed a heartbeat would fail in the application.
+- A subscription is not stored, since it would be in every partition. A classic member sends it at the next rebalance. One of KIP-848 is given a passing error, after which it says everything again.
+
+## Clients
+
+`testing/kafka-tests/show` runs each through the faults of `GroupsUnderFaultsIT`.
