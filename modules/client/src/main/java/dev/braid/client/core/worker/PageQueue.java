@@ -19,6 +19,7 @@ final class PageQueue {
   private final ArrayDeque<Ready> pages = new ArrayDeque<>();
   private final TreeMap<Long, Page> early = new TreeMap<>();
   private Page.Reader reader;
+  private long readBytes;
   private long queuedBytes;
   private long earlyBytes;
   private long received;
@@ -79,6 +80,11 @@ final class PageQueue {
     return pages.peek().arrivedAt;
   }
 
+  /** Of the messages that have been read from that page. */
+  long readBytes() {
+    return readBytes;
+  }
+
   /**
    * Reads the next message into a slice's unfinished ones. Returns null if overlapping pages have
    * repeated it, and throws {@link MalformedException} if it is damaged.
@@ -86,6 +92,7 @@ final class PageQueue {
   Pending read(HeldSlice slice, Unfinished unfinished) {
     reader = reader == null ? new Page.Reader(pages.peek().page) : reader;
     Page.Item item = reader.nextItem();
+    readBytes += item.record().length;
     Pending message = null;
     if (item.offset() >= consumed) {
       message = new Pending(slice, item);
@@ -95,6 +102,7 @@ final class PageQueue {
     if (!reader.hasNext()) {
       Page page = pages.poll().page;
       reader = null;
+      readBytes = 0;
       queuedBytes -= page.items().length;
       consumed = page.to();
       skipEmptyPages();
@@ -119,6 +127,7 @@ final class PageQueue {
   void discard() {
     pages.clear();
     reader = null;
+    readBytes = 0;
     queuedBytes = 0;
     dropEarlyPages();
   }

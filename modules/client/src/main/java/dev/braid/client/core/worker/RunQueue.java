@@ -25,6 +25,12 @@ final class RunQueue {
    */
   private static final long KEEPING_UP_NANOS = 40 * Clock.MILLISECOND;
 
+  /**
+   * A page moves back by this share of the time that it has had. So pages that come together take
+   * turns, as when the children of a seal start, and one large page holds up the next less.
+   */
+  private static final double PLACE_LOST = 0.25;
+
   /** Slices with longer queues than this share equally. */
   private static final int MAX_STRIDE_BYTES = 64 << 10;
 
@@ -64,9 +70,13 @@ final class RunQueue {
       slice.pass = rank.virtualTime + strideOf(slice);
     } else {
       // A sub-key's queue must not keep the place of the page behind it.
-      slice.pass = slice.unblocked.isEmpty() ? slice.pages.firstArrivedAt() : now;
+      slice.pass = slice.unblocked.isEmpty() ? placeOf(slice.pages) : now;
     }
     rank.slices.add(slice);
+  }
+
+  private long placeOf(PageQueue pages) {
+    return pages.firstArrivedAt() + (long) (pages.readBytes() * nanosPerByte * PLACE_LOST);
   }
 
   private boolean keepsUp(HeldSlice slice) {
