@@ -58,7 +58,7 @@ The whole workloads, at cff594d7, on one VM of 32 cores, with each slow trace lo
 | 124, as a node was killed at the peak | the producer, for sends to every node. It grew to 80 ms over 200 | We infer that the loops, which hundreds of producers share, fell behind as each looked for the new leader. Not mended |
 | `flash-sale` and `real-ledger`, at the peak | the same four stages, on all nodes | The nodes' loops were full. The gate took no time until they were far behind |
 
-No ramp's first second missed for the seal's sake: they had 24 to 48 ms, but for 69 and 120 in `real-ledger`.
+The ramp's first second had 18 to 48 ms, but for 69 and 120 in `real-ledger`.
 
 **Placing a sale.** Slow workers have a sale split off at 5,000 a second, on its way to 250,000. Its parts were placed by their rates so far, which were smaller than the differences between the nodes.
 So the nodes with a large merchant got none, and the others took 60,000 or 80,000 a second each, where 42,000 would have done. Each part now counts for at least a quarter of a lane's limit. `SalePlacementTest` went from three logs of six to all.
