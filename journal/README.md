@@ -101,7 +101,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A busy ledger](busy-ledgers.md): a sale leaves its lane though no worker is spare, and a worker serves the oldest message first
 - [A producer that puts quiet keys first](quiet-producer.md), and gathers when it is busy: why packing a backlog did not end its pauses
 - [Announcing a sale](announced-sales.md): the topic lists the keys, and its leaders do the seals
-- [Forwarding](forwarding.md): a design, not yet built, in which the input's log commits a handler's outputs
+- [Forwarding](forwarding.md): the input's log commits a handler's outputs with its progress
 - [Workers sample the nodes](worker-sampling.md), and what pages, progress and leases cost in packets
 - [What a message costs a worker](delivery-cost.md), for each style of handler
 - [Passing a stuck sub-key](passing.md): holds in the children, and no copy

@@ -1,6 +1,6 @@
 # Forwarding, with no duplicates
 
-**This is a design and its model. Nothing of it is built.**
+**Decision.** The input's log commits a handler's outputs with its progress, and its leader then stores them as a named producer would. [The manual](../docs/forwarding.md) has the promise.
 
 ## The problem
 
@@ -27,6 +27,8 @@ Only the last was modelled. The objections to the others are by reasoning.
 
 ## The rules
 
+The model calls an output queue an outbox, and has one for each lane.
+
 1. `forward` only adds an output to the call. A call that throws, or whose message is parked or skipped, has none. So no producer is paused, and nothing can stay stuck in the worker.
 2. A report carries the outputs of exactly the messages by which it advances `handled`. An overtaker's outputs wait in the worker until then.
 3. The log commits the advance and the outputs in one entry, and only if the advance begins at the committed offset. That alone decides which call counts, so a late worker needs no fence.
@@ -38,11 +40,30 @@ Only the last was modelled. The objections to the others are by reasoning.
 
 It has no split of the output's topic: `named.pml` shows that watermarks follow one. It has a message that is parked, but not its release, nor a group that passes a stuck sub-key.
 
-## What building it must settle
+## What building it settled
 
-- Where an outbox's bytes are kept, and that they hold retention and survive compaction.
-- A bound: when the output's topic is at its quota, the outbox must stop the slice's credit, and health must say why.
-- Rights: the leader writes for the worker's principal, so it must check that principal's right and quota when the report arrives.
-- A slow call delays its slice's other outputs until its sub-key has been [given a slice of its own](large-orders.md). That must be measured against promise 6.
-- The output's topic may be deleted, fenced or restored while an outbox holds messages for it.
-- A relaxed group frees a child by ranges, so rule 5 must too.
+No option in this table but the chosen one was built.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| Where the bytes wait | In the log's state, on the heap and in checkpoints. So retention and compaction need not know of them | A hidden lane has no bound but the disk, but needs an index, trims and quotas. A worker must be stopped at some bound anyway |
+| One queue for what | A group and an output topic, in each log | One for each lane makes a watermark row for every pair of an input lane and an output log, and small calls |
+| How progress waits | Outputs have their own request. All other reports stop before the first output that is not committed | Outputs inside `Progress` would make a report that may be lost into one that may not. Delivery's code would change for every group |
+| Who fences a late worker | The grant, as for any progress. A repeat's outputs are left out by their offsets | Rule 3's offset alone is not enough once slices are cut |
+| The bound | The leader delays its answer, and a slice has one request at a time | Credit counts inputs, and a small input may have a megabyte of outputs |
+| Rights and quotas | The node that has the worker's connection judges each request, as it would an append | Judging at the output's leader would strand outputs that are committed |
+| Deduplication | A named producer's watermarks, with a producer for each term of the input's log | Dead letters' sequence numbers belong to one lane, and do not follow a split. One producer for all terms would lose outputs after a rollback, where this repeats them |
+| Whose watermarks | Those of the group's owner | One owner for all would let a tenant stop the others' forwarding, by making and deleting groups |
+| Overtakers, when a slice is returned | They are called again | Their outputs would have to be committed with the reslice, in a command of any size |
+| A deleted output topic | Its queues are dropped, and its workers stop | A queue that waited would hold its lanes' children for ever |
+
+Dead letters and outputs share the calls between leaders (`LeaderCalls`), and the way into the intake. Dead letters keep their own message and numbering, since format 5 has those.
+
+Three other things had to wait for outputs: a lane's retirement, the ranges that a passed lane frees, and the progress that a mirror is told.
+
+## Wrong guesses
+
+- The design missed that a report of a failure counts as progress up to its message. It now waits behind the outputs before it.
+- Twenty-nine simulations passed, and then the first run on real processes stopped a node. A call between logs had 2,048 outputs, and a frame of appends takes 1,024. No simulation had had a backlog of small outputs.
+- A slice's progress rises when its outputs are proposed, so a group's lag was 0 for one commit before they were in any queue.
+- A gateway of fb4bf858 ignores fields that it does not know. It would acknowledge a batch and drop its outputs, so a client looks for its topics in the binding first.

@@ -1,5 +1,5 @@
 /*
- * Forwarding: a design that is not in the product (journal/forwarding.md).
+ * Forwarding (journal/forwarding.md).
  *
  * A worker reports its handler's outputs with its progress, and the input's log commits both in one
  * entry. The outputs are numbered there, in the lane's outbox. A leader relays them to the output's

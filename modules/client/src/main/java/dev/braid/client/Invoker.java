@@ -1,7 +1,9 @@
 package dev.braid.client;
 
 import dev.braid.client.core.worker.HandlerCall;
+import dev.braid.client.core.worker.OutputTopics;
 import dev.braid.protocol.model.Delivery;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
@@ -37,6 +39,26 @@ record Invoker(boolean blocks, AsyncHandler<HandlerCall> adapter) {
 
   static Invoker ofAsyncBatch(AsyncHandler<List<Delivery>> handler) {
     return new Invoker(false, call -> present(handler.handle(call.deliveries())));
+  }
+
+  static Invoker ofForwarding(OutputTopics topics, ForwardingBatchHandler handler) {
+    return new Invoker(
+        true,
+        call -> {
+          List<OutputTopics.Collector> collectors = new ArrayList<>(call.size());
+          List<Outputs> outputs = new ArrayList<>(call.size());
+          for (int i = 0; i < call.size(); i++) {
+            collectors.add(topics.collectorFor(call, i));
+            outputs.add(collectors.get(i)::add);
+          }
+          try {
+            handler.handle(call.deliveries(), outputs);
+            collectors.forEach(OutputTopics.Collector::keep);
+          } finally {
+            collectors.forEach(OutputTopics.Collector::close);
+          }
+          return null;
+        });
   }
 
   private static CompletionStage<?> present(CompletionStage<?> stage) {

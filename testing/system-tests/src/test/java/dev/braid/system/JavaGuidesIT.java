@@ -3,19 +3,23 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.linesOf;
 
+import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.TopicSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Compiles and runs the Java in docs/producer.md, docs/worker.md and the README, unchanged. */
+/**
+ * Compiles and runs the Java in the guides to producers and workers, and in the README, unchanged.
+ */
 class JavaGuidesIT {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
@@ -77,6 +81,16 @@ class JavaGuidesIT {
     };
     runUntilItPrints("Printer", worker.getFirst(), steps);
     assertThat(output("Printer")).containsSubsequence(steps);
+
+    cluster.admin.createTopic("verdicts", 1, TopicSettings.DEFAULT);
+    List<Delivery> verdicts = new CopyOnWriteArrayList<>();
+    cluster.braid.worker("verdicts", "test", verdicts::add);
+    Process checker = start("Checker", javaIn("docs/forwarding.md").getFirst());
+    try {
+      Wait.until(() -> assertThat(verdicts).hasSizeGreaterThanOrEqualTo(steps.length));
+    } finally {
+      checker.destroyForcibly().waitFor();
+    }
 
     String readme = javaIn("README.md").getFirst().replace("localhost:7400", cluster.seeds());
     String fragments =

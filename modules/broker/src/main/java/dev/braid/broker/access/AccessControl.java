@@ -102,6 +102,7 @@ public final class AccessControl {
   public static boolean isRoutine(Operation operation) {
     return operation instanceof Operation.FetchMap
         || operation instanceof Operation.IdentifyProducer
+        || operation instanceof Operation.FindOutputTopic
         || operation instanceof Operation.WriteStandby
         || operation instanceof Operation.DescribeCopy
         || operation instanceof Operation.OnPartitions

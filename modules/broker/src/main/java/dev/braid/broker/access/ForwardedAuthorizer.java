@@ -1,5 +1,7 @@
 package dev.braid.broker.access;
 
+import static dev.braid.broker.access.Objections.defer;
+
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Request;
@@ -34,6 +36,11 @@ final class ForwardedAuthorizer implements Authorizer {
     joined = request instanceof Request.Status status ? status : joined;
     if (request instanceof Request.Appends appends) {
       return judge(appends.first().topic(), null);
+    } else if (request instanceof Request.Outputs outputs && joined != null) {
+      return outputs.topics().stream()
+          .flatMap(topic -> judge(topic, null).stream())
+          .findFirst()
+          .or(() -> judge(joined.topic(), joined.group()));
     }
     return joined == null ? Optional.empty() : judge(joined.topic(), joined.group());
   }
@@ -64,9 +71,5 @@ final class ForwardedAuthorizer implements Authorizer {
                 access.nodeId(), principal, group == null ? Action.PRODUCE : Action.CONSUME, id);
     access.audit().onRefused(principal, from, new Problem(Problem.Code.DENIED, why));
     return defer(why);
-  }
-
-  private static Optional<Problem> defer(String why) {
-    return Optional.of(new Problem(Problem.Code.UNAVAILABLE, why));
   }
 }

@@ -1,5 +1,8 @@
 package dev.braid.broker.access;
 
+import static dev.braid.broker.access.Objections.defer;
+import static dev.braid.broker.access.Objections.deny;
+
 import dev.braid.broker.cluster.Tenant;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Identities;
@@ -115,13 +118,15 @@ final class RuleAuthorizer implements Authorizer {
   @Override
   public Optional<Problem> check(Request sent) {
     overQuota = false;
-    Request request = sent instanceof Request.Relay relay ? unwrap(relay) : sent;
+    Request request = sent instanceof Request.Relay relay ? relay.unwrap() : sent;
     Optional<Problem> problem = rules == access.rules() ? ALLOWED : recheck();
     if (problem.isEmpty()) {
       problem = judge(request);
     }
     if (!(request instanceof Request.Appends appends)) {
-      charge(request instanceof Request.Progress ? 1 : REQUEST_POINTS);
+      boolean isProgress =
+          request instanceof Request.Progress || request instanceof Request.Outputs;
+      charge(isProgress ? 1 : REQUEST_POINTS);
     } else if (problem.isPresent()) {
       for (AppendsReader each = appends.reader(); !flooding && each.next(); ) {
         charge(REQUEST_POINTS);
@@ -167,9 +172,10 @@ final class RuleAuthorizer implements Authorizer {
   private Optional<Problem> judge(Request request) {
     return switch (request) {
       case Request.Appends appends -> judgeAppends(appends.first());
-      case Request.Relay relay -> judge(unwrap(relay));
+      case Request.Relay relay -> judge(relay.unwrap());
       case Request.Status status -> judgeStatus(status);
       case Request.Progress _, Request.Return _, Request.Failed _ -> judgeProgress();
+      case Request.Outputs outputs -> judgeProgress().or(() -> judgeOutputs(outputs));
       case Request.Call call -> judgeCall(call.operation());
       case Request.Prove prove -> prove(Identities.idOf(prove.secret()));
       case Request.Claim claim -> claim(claim);
@@ -247,14 +253,6 @@ final class RuleAuthorizer implements Authorizer {
     return ALLOWED;
   }
 
-  private static Request unwrap(Request.Relay relay) {
-    Request request = Request.CODEC.decode(relay.request());
-    if (!(request instanceof Request.Appends || request instanceof Request.Locate)) {
-      throw new MalformedException("only an append or a locate can be relayed");
-    }
-    return request;
-  }
-
   /** The first stands for all, since the node that they are for refuses a frame that mixes them. */
   private Optional<Problem> judgeAppends(AppendsReader append) {
     boolean isAliased = aliasId != 0 && append.numbering() != null && append.producer() == aliasId;
@@ -266,11 +264,22 @@ final class RuleAuthorizer implements Authorizer {
     } else if (producingTo != null && producingTo == append.topic()) {
       return ALLOWED;
     }
-    Optional<TopicInfo> topic = access.metadata().topic(append.topic());
-    Optional<Problem> problem =
-        topic.isPresent() ? needById(Action.PRODUCE, topic.get()) : unknown(append.topic());
+    Optional<Problem> problem = needById(Action.PRODUCE, append.topic());
     producingTo = problem.isEmpty() ? append.topic() : null;
     return problem;
+  }
+
+  /** The input's leader will write them, but as this principal's. */
+  private Optional<Problem> judgeOutputs(Request.Outputs outputs) {
+    return outputs.topics().stream()
+        .flatMap(topic -> needById(Action.PRODUCE, topic).stream())
+        .findFirst()
+        .or(() -> access.quotas().objection(principal, allowance, outputs));
+  }
+
+  private Optional<Problem> needById(Action action, int id) {
+    Optional<TopicInfo> topic = access.metadata().topic(id);
+    return topic.isPresent() ? needById(action, topic.get()) : unknown(id);
   }
 
   private Optional<Problem> unknown(int topic) {
@@ -323,6 +332,7 @@ final class RuleAuthorizer implements Authorizer {
       case Operation.FetchMap it ->
           rules.allowsSeeing(principal, it.topic()) ? ALLOWED : mayNot("use topic " + it.topic());
       case Operation.IdentifyProducer it -> need(Action.PRODUCE, it.topic());
+      case Operation.FindOutputTopic it -> need(Action.PRODUCE, it.topic());
       case Operation.DescribeCluster _ -> ALLOWED; // It is censored.
       case Operation.Inspect _ ->
           access.metadata().topics().stream().anyMatch(censor()::administers)
@@ -365,12 +375,7 @@ final class RuleAuthorizer implements Authorizer {
                   () ->
                       needQuota(
                           access.metadata().topic(it.topic()).map(TopicInfo::id), it.bytes()));
-      case Operation.OnLog it ->
-          access
-              .metadata()
-              .topic(it.topic())
-              .map(topic -> needById(Action.ADMINISTER, topic))
-              .orElseGet(() -> unknown(it.topic()));
+      case Operation.OnLog it -> needById(Action.ADMINISTER, it.topic());
       case Operation.FinishRestore it ->
           need(Action.ADMINISTER, it.topic())
               .or(() -> need(Action.ADMINISTER, it.topic() + TopicInfo.RESTORING));
@@ -447,14 +452,6 @@ final class RuleAuthorizer implements Authorizer {
 
   private Optional<Problem> mayNot(String what) {
     return deny(principal + " may not " + what);
-  }
-
-  private static Optional<Problem> deny(String why) {
-    return Optional.of(new Problem(Problem.Code.DENIED, why));
-  }
-
-  private static Optional<Problem> defer(String why) {
-    return Optional.of(new Problem(Problem.Code.UNAVAILABLE, why));
   }
 
   private Optional<Problem> audit(Optional<Problem> problem) {

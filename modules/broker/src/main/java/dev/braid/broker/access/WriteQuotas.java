@@ -14,7 +14,9 @@ import dev.braid.protocol.model.NodeReport.OfQuota;
 import dev.braid.protocol.model.QuotaUse;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Output;
 import dev.braid.protocol.wire.Problem;
+import dev.braid.protocol.wire.Request;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +77,20 @@ public final class WriteQuotas {
 
   /** Why a frame must wait, if it must. */
   Optional<Problem> objection(String principal, Allowance allowance, int topic, int bytes) {
+    Optional<Problem> problem = objectionToStoring(principal, topic, bytes);
+    return problem.isPresent() ? problem : spend(principal, allowance, bytes);
+  }
+
+  /** The same, for a worker's outputs. They are paid for once, whatever their topics. */
+  Optional<Problem> objection(String principal, Allowance allowance, Request.Outputs request) {
+    int bytes = request.outputs().stream().mapToInt(Output::bytes).sum();
+    return request.topics().stream()
+        .flatMap(topic -> objectionToStoring(principal, topic, bytes).stream())
+        .findFirst()
+        .or(() -> spend(principal, allowance, bytes));
+  }
+
+  private Optional<Problem> objectionToStoring(String principal, int topic, int bytes) {
     if (!full.isEmpty()) {
       for (Full each : fullByTopic.computeIfAbsent(topic, this::fullIn)) {
         if ((each.holds || each.principal.equals(principal)) && !admitsOverQuota(each, bytes)) {
@@ -82,6 +98,10 @@ public final class WriteQuotas {
         }
       }
     }
+    return Optional.empty();
+  }
+
+  private Optional<Problem> spend(String principal, Allowance allowance, int bytes) {
     return !allowance.isLimited() || allowance.spend(bytes, node.nanos())
         ? Optional.empty()
         : refuse(principal, Rules.BYTES_PER_SECOND);

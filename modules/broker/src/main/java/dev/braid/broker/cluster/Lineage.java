@@ -163,6 +163,11 @@ public final class Lineage {
             < lane.epoch();
   }
 
+  /** Of a topic that is listed. */
+  public LaneInfo openLaneAt(int topic, long position) {
+    return open.get(topic).floorEntry(position).getValue();
+  }
+
   /** The open lanes in the range of the starting lane that has this position. None spans two. */
   public Collection<LaneInfo> openLanesAround(int topic, long position) {
     if (!open.containsKey(topic)) {

@@ -31,13 +31,15 @@ final class DeadLetterTopics {
   private record Read(Operation.ReadLane request, Consumer<Result> done) {}
 
   private final LeaderContext context;
-  private final Map<Long, Consumer<Result>> calls = new HashMap<>();
+  private final LeaderCalls<Result> calls;
 
   /** By log; the first is under way. Each replay has at most one here. */
   private final Map<Integer, ArrayDeque<Read>> reads = new HashMap<>();
 
   DeadLetterTopics(LeaderContext context) {
     this.context = context;
+    this.calls =
+        new LeaderCalls<>(context, Result.Failed.of(Problem.Code.UNAVAILABLE, "timed out"));
   }
 
   /** The lanes that hold a position or once did, oldest first, as far as the metadata knows. */
@@ -55,7 +57,12 @@ final class DeadLetterTopics {
         .peers()
         .sendToLeader(
             new PeerMessage.AppendDeadLetters(
-                lane.log(), context.log(), begin(done), lane.topic(), lane.id(), records));
+                lane.log(),
+                context.log(),
+                calls.begin(TIMEOUT_NANOS, done),
+                lane.topic(),
+                lane.id(),
+                records));
   }
 
   /**
@@ -73,7 +80,8 @@ final class DeadLetterTopics {
 
   private void sendRead(int log, ArrayDeque<Read> queue) {
     long call =
-        begin(
+        calls.begin(
+            TIMEOUT_NANOS,
             result -> {
               Read ended = queue.remove();
               if (!queue.isEmpty()) {
@@ -88,21 +96,9 @@ final class DeadLetterTopics {
             new PeerMessage.ReadDeadLetters(log, context.log(), call, queue.peek().request));
   }
 
-  /** A random ID, since an answer may come for a call of an earlier term. */
-  private long begin(Consumer<Result> done) {
-    long call = context.node().host().random().nextLong();
-    calls.put(call, done);
-    context.schedule(
-        TIMEOUT_NANOS, () -> end(call, Result.Failed.of(Problem.Code.UNAVAILABLE, "timed out")));
-    return call;
-  }
-
   /** Passes on the answer to one of this leader's calls. */
   void end(long call, Result result) {
-    Consumer<Result> done = calls.remove(call);
-    if (done != null) {
-      done.accept(result);
-    }
+    calls.end(call, result);
   }
 
   /**

@@ -82,7 +82,7 @@ public final class DeliveryManager {
   }
 
   /** For a sender whose grant is still in a cursor. */
-  private LaneDelivery deliveryOf(SliceSender sender) {
+  LaneDelivery deliveryOf(SliceSender sender) {
     return deliveryOf(sender.groupLane.lane.id(), sender.groupLane.group.id());
   }
 
@@ -254,7 +254,7 @@ public final class DeliveryManager {
    * The slice under a grant, if the worker holds it in the group that its status names; or null.
    * Its rights have been checked for that group only.
    */
-  private SliceSender heldBy(Request.Status joined, long grant) {
+  SliceSender heldBy(Request.Status joined, long grant) {
     SliceSender sender = byGrant.get(grant);
     boolean isHeld =
         sender != null
@@ -313,7 +313,7 @@ public final class DeliveryManager {
     }
   }
 
-  private static void proceed(LaneDelivery delivery, SliceSender sender) {
+  static void proceed(LaneDelivery delivery, SliceSender sender) {
     if (delivery.isDone(sender)) {
       delivery.commit(sender);
     }

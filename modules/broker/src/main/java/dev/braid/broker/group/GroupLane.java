@@ -3,6 +3,7 @@ package dev.braid.broker.group;
 import dev.braid.broker.lane.Command;
 import dev.braid.broker.lane.Cursor;
 import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.OutputQueues;
 import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.broker.storage.PageReader;
@@ -15,6 +16,7 @@ import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.SubKey;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,9 @@ final class GroupLane {
 
   /** Of the worker that last reported, since a new slice has yet to hear from its own. */
   int concurrency = 1;
+
+  /** Outputs that are on their way through the log. Their slices' progress counts them already. */
+  long proposedOutputs;
 
   private final LeaderContext context;
   private final WorkerRegistry registry;
@@ -113,6 +118,24 @@ final class GroupLane {
     return deadLetterPolicy()
         .map(it -> topics.lanesOf(it.topic(), parked.subKey().position()))
         .orElse(List.of());
+  }
+
+  /** Whether the group, before or after any seek, has outputs of this range that are not stored. */
+  boolean hasOutputsIn(Range range) {
+    return context.lanes().outputs().hasAnyOf(lane.id(), group.firstId(), range);
+  }
+
+  private Stream<OutputQueues.Parcel> outputs() {
+    return context.lanes().outputs().of(lane.id(), group.firstId(), Range.ALL);
+  }
+
+  long unstoredOutputs() {
+    return proposedOutputs + outputs().mapToLong(it -> it.records().size()).sum();
+  }
+
+  /** What the group has yet to finish of a sealed lane. */
+  List<Range> unfinished() {
+    return cursor().unfinishedAt(lane.end(), outputs().map(OutputQueues.Parcel::range).toList());
   }
 
   List<SubKey> parkedIn(Range range) {

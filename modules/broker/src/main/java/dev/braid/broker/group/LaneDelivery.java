@@ -195,7 +195,8 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
     return lane.isSealed()
         && isReleased()
         && cursor().hasReached(lane.end(), range)
-        && !cursor().isHeld(range);
+        && !cursor().isHeld(range)
+        && !groupLane.hasOutputsIn(range);
   }
 
   @Override
@@ -484,9 +485,10 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
             .map(it -> new NodeReport.OfSlice(it.range, Math.max(start, it.handled()), it.worker))
             .toList();
     List<NodeReport.OfStuck> stuck = failures.report();
+    long messages = lag.messages() + groupLane.unstoredOutputs();
     return new NodeReport.OfCursor(
         group.id(),
-        cursor().holdsNothing() ? 0 : Math.max(lag.messages(), stuck.size()),
+        cursor().holdsNothing() ? 0 : Math.max(messages, stuck.size()),
         cursor().holdsNothing() ? 0 : lag.millis(),
         List.copyOf(waitingFor),
         slices,

@@ -137,7 +137,7 @@ final class ParentGate {
     Optional<List<Range>> unfinished =
         Optional.ofNullable(parent)
             .filter(it -> it.cursor().passed())
-            .map(it -> it.cursor().unfinishedAt(it.lane.end()));
+            .map(it -> it.groupLane.unfinished());
     boolean answers =
         finished
             || unfinished

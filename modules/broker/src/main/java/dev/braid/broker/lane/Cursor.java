@@ -132,9 +132,10 @@ public record Cursor(
             .allMatch(slice -> slice.offset() >= offset || !slice.range().overlaps(range));
   }
 
-  /** The ranges that are held, or have not reached an offset. They are in order, and apart. */
-  public List<Range> unfinishedAt(long offset) {
-    List<Range> parts = new ArrayList<>(holds.stream().map(Hold::range).toList());
+  /** The ranges that are held, or have not reached an offset, with others: in order, and apart. */
+  public List<Range> unfinishedAt(long offset, List<Range> others) {
+    List<Range> parts = new ArrayList<>(others);
+    holds.forEach(it -> parts.add(it.range()));
     slices.stream().filter(it -> it.offset() < offset).forEach(it -> parts.add(it.range()));
     parking.unsettledAt(offset).forEach(it -> parts.add(Range.only(it.subKey().position())));
     parts.sort(Comparator.comparingLong(Range::start));
@@ -258,6 +259,10 @@ public record Cursor(
                 ? new Slice(grant, slice.range(), offset, slice.worker())
                 : slice);
     return with(next, parking);
+  }
+
+  Cursor replay(long parked, long count) {
+    return with(slices, parking.apply(new Parking.Replayed(parked, count), () -> 0));
   }
 
   /** Unchanged, if the grants are not those of adjacent slices. */

@@ -11,6 +11,8 @@ public final class CursorBounds {
   public static boolean areKeptBy(Command command, Lanes lanes) {
     return switch (command) {
       case Command.Advance it -> allows(lanes.get(it.lane()), it.group(), it.offset());
+      case Command.AddOutputs it ->
+          it.parked() != 0 || allows(lanes.get(it.lane()), it.group(), it.to());
       case Command.Reslice it ->
           it.slices().stream()
               .allMatch(slice -> allows(lanes.get(it.lane()), it.group(), slice.offset()));

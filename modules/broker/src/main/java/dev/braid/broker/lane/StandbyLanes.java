@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -285,15 +286,28 @@ public final class StandbyLanes {
         lane.end(),
         isStandby(lanes, lane),
         lane.followed,
-        lane.cursors().stream().map(it -> stateOf(it, starts.applyAsLong(lane, it))).toList());
+        lane.cursors().stream()
+            .map(it -> stateOf(lanes, lane, it, starts.applyAsLong(lane, it)))
+            .toList());
   }
 
-  private static LaneState.OfGroup stateOf(Cursor cursor, long start) {
+  /** A message whose outputs are still queued must be handled again at the other site. */
+  private static LaneState.OfGroup stateOf(Lanes lanes, Lane lane, Cursor cursor, long start) {
     Parking parking = cursor.parking();
+    int group = lanes.catalog().group(cursor.group()).orElseThrow().firstId();
+    ToLongFunction<Slice> reached =
+        slice ->
+            lanes
+                .outputs()
+                .of(lane.id(), group, slice.range())
+                .mapToLong(OutputQueues.Parcel::offset)
+                .reduce(slice.offset(), Math::min);
     return new LaneState.OfGroup(
         cursor.group(),
         cursor.slices().stream()
-            .map(it -> new StandbyWrite.Reached(it.range(), Math.max(start, it.offset())))
+            .map(
+                it ->
+                    new StandbyWrite.Reached(it.range(), Math.max(start, reached.applyAsLong(it))))
             .toList(),
         parking.subKeys().stream()
             .filter(_ -> !parking.inherited())

@@ -3,6 +3,7 @@ package dev.braid.broker.replica;
 import dev.braid.broker.access.OpenCommands;
 import dev.braid.broker.cluster.Adopted;
 import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.Client;
 import dev.braid.broker.cluster.History;
 import dev.braid.broker.cluster.LogLoads;
 import dev.braid.broker.cluster.NodeFacts;
@@ -10,6 +11,7 @@ import dev.braid.broker.cluster.Outbox;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.Tenant;
 import dev.braid.broker.group.DeliveryManager;
+import dev.braid.broker.group.Forwarding;
 import dev.braid.broker.group.UnreadCheck;
 import dev.braid.broker.group.WorkerRegistry;
 import dev.braid.broker.intake.ArrivingFrame;
@@ -34,6 +36,7 @@ import dev.braid.log.store.Entry;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.AppendsReader;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Result;
 import java.util.Optional;
@@ -50,6 +53,7 @@ final class Leader {
   private final LeaderContext context;
   private final LogDelay delay;
   private final DeliveryManager deliveries;
+  final Forwarding forwarding;
   private final SealPlanner planner;
   private final Intake intake;
   private final Housekeeper housekeeper;
@@ -82,6 +86,7 @@ final class Leader {
     this.delay = meters.delay();
     this.surges = meters.surges();
     this.deliveries = new DeliveryManager(context, registry, meters, this::afterACommit);
+    this.forwarding = new Forwarding(context, deliveries);
     this.planner =
         new SealPlanner(context, meters, deliveries, seals, facts::loads, outbox::beatSoon);
     this.intake =
@@ -119,6 +124,7 @@ final class Leader {
     context.lanes().apply(entry, frame, context.proposals());
     intake.onApplied();
     deliveries.onApplied();
+    forwarding.pump();
     partitions.onApplied();
     if (shape != context.lanes().shape()) {
       shape = context.lanes().shape();
@@ -153,6 +159,7 @@ final class Leader {
     long began = context.nanos();
     housekeeper.adopt(mayHaveAnOldCatalog);
     deliveries.tick();
+    forwarding.tick();
     planner.tick();
     deliveries.onQueueing(delay.queueingMillis());
     intake.tick();
@@ -229,10 +236,15 @@ final class Leader {
       case PeerMessage.AskTimes question -> housekeeper.onAskTimes(from, question);
       case PeerMessage.AskUnread question -> onAskUnread(from, question);
       case PeerMessage.WasRead read -> deliveries.onWasRead(read);
+      case PeerMessage.OfOutputs it -> forwarding.onMessage(from, it.message(), this::append);
       case PeerMessage.OfDeadLetters it ->
-          deliveries.onDeadLetters(
-              from, it, (client, in) -> onAppends(new ArrivingFrame(client, in)), reads::perform);
+          deliveries.onDeadLetters(from, it, this::append, reads::perform);
     }
+  }
+
+  /** What another log sends: dead letters, or outputs. */
+  private void append(Client client, AppendsReader in) {
+    onAppends(new ArrivingFrame(client, in));
   }
 
   /** The commit follows whatever was admitted before the log adopted the topic as closing. */
@@ -331,7 +343,9 @@ final class Leader {
   }
 
   Stream<NodeReport.Notice> notices() {
-    return Stream.of(housekeeper.notices(), repeats.notices(), intake.notices()).flatMap(it -> it);
+    return Stream.of(
+            housekeeper.notices(), repeats.notices(), intake.notices(), forwarding.notices())
+        .flatMap(it -> it);
   }
 
   Stream<NodeReport.OfLane> report() {

@@ -63,6 +63,7 @@ final class LogLoop {
       switch (report) {
         case Request.Progress it -> leader.deliveries().onProgress(worker, it);
         case Request.Return it -> leader.deliveries().onReturn(worker, it);
+        case Request.Outputs it -> leader.forwarding.onOutputs(worker, it);
         case Request.Failed it -> leader.deliveries().onFailed(worker, it);
         default -> throw new IllegalArgumentException("no worker reports " + report);
       }

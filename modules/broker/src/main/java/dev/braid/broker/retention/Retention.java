@@ -202,7 +202,7 @@ final class Retention {
    */
   private boolean mayRetire(Lane lane, TopicSettings settings, long now) {
     Lineage lineage = context.metadata().lineage();
-    return lane.isSpent()
+    return context.lanes().mayRetire(lane)
         && lane.lastStampMillis() < context.lanes().forgottenBeforeMillis()
         && lineage.sealOf(lane.id()).isPresent()
         && lane.info().parents().stream()

@@ -9,9 +9,11 @@ import dev.braid.broker.Tuning;
 import dev.braid.client.ProducerOptions;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.worker.HandlerLimits;
+import dev.braid.client.core.worker.OutputTopics;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.LaneInfo;
@@ -29,8 +31,10 @@ import dev.braid.sim.world.Machine;
 import dev.braid.sim.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -69,6 +73,7 @@ public final class SimCluster {
   private final List<Machine> clients = new ArrayList<>();
   private final List<SimProducer> producers = new ArrayList<>();
   private final List<SimGroup> groups = new ArrayList<>();
+  private final Set<String> outputTopics = new HashSet<>();
   private final List<Address> clientSeeds;
   private final SimAdmin admin;
   private final Health health = new Health(nodes);
@@ -267,8 +272,21 @@ public final class SimCluster {
 
   /** One that may batch, and have several calls under way. */
   public SimWorker worker(SimGroup group, HandlerLimits limits) {
+    return worker("", group, limits, List.of());
+  }
+
+  /** One that may forward to these topics. Its caller checks them. The principal may be empty. */
+  public SimWorker worker(
+      String principal, SimGroup group, HandlerLimits limits, List<String> outputs) {
+    outputTopics.addAll(outputs);
+    Machine machine = client("w" + clients.size());
+    Contact contact = newContact();
+    if (!principal.isEmpty()) {
+      machine.certify(principal);
+      contact = contact.withProof(new Request.Prove("secret of " + machine));
+    }
     SimWorker worker =
-        new SimWorker(client("w" + clients.size()), newContact(), group, limits, world.now());
+        new SimWorker(machine, contact, group, limits, new OutputTopics(outputs), world.now());
     worker.watchContactWith(nodes, world);
     return worker;
   }
@@ -336,7 +354,12 @@ public final class SimCluster {
   /** Reads every lane to its end, and returns the messages that are still stored. */
   public List<Sent> readAll() {
     List<Sent> stored = new ArrayList<>();
-    for (LaneInfo lane : admin.view().lanes()) {
+    ClusterView view = admin.view();
+    for (LaneInfo lane : view.lanes()) {
+      if (view.topics().stream()
+          .anyMatch(it -> it.id() == lane.topic() && outputTopics.contains(it.name()))) {
+        continue;
+      }
       for (Delivery delivery : admin.read(lane.id())) {
         Sent sent = history.onRead(delivery);
         if (sent.id().equals(delivery.id())) { // And not a dead letter.

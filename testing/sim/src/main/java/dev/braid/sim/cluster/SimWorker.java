@@ -1,11 +1,14 @@
 package dev.braid.sim.cluster;
 
+import dev.braid.client.ForwardingHandler;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.worker.HandlerCall;
 import dev.braid.client.core.worker.HandlerLimits;
+import dev.braid.client.core.worker.OutputTopics;
 import dev.braid.client.core.worker.WorkerCore;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Identities;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
@@ -38,6 +41,7 @@ public final class SimWorker {
   private final Loop loop;
   private final SimGroup group;
   private final WorkerCore core;
+  private final OutputTopics outputs;
   private final Leases.Holder holder;
   private final Calls.Caller caller;
   private final long joinDeadline;
@@ -47,13 +51,23 @@ public final class SimWorker {
   private Function<Delivery, Exception> errors = delivery -> new Exception("rejected");
   private Consumer<Delivery> onHandled = delivery -> {};
   private ToLongFunction<Delivery> delays = delivery -> 0;
+  private ForwardingHandler forwarder;
+  private Optional<Problem> problem = Optional.empty();
   private long costNanos = 20_000;
   private long callNanos;
   private long nextCallNanos;
+  private boolean isChecked = true;
   private boolean ready;
   private boolean stopped;
 
-  SimWorker(Machine machine, Contact contact, SimGroup group, HandlerLimits limits, long now) {
+  SimWorker(
+      Machine machine,
+      Contact contact,
+      SimGroup group,
+      HandlerLimits limits,
+      OutputTopics outputs,
+      long now) {
+    this.outputs = outputs;
     Host host = machine.boot();
     this.machine = machine;
     this.loop = host.loop();
@@ -63,12 +77,15 @@ public final class SimWorker {
     this.caller = group.calls().join(machine.toString(), limits.timeoutNanos());
     var spec =
         new WorkerCore.Spec(
-            host.random().nextLong(1, Long.MAX_VALUE),
+            contact.proof().isPresent()
+                ? Identities.idOf(contact.secret())
+                : host.random().nextLong(1, Long.MAX_VALUE),
             machine.toString(),
             group.topic(),
             group.name(),
             group.settings(),
-            limits);
+            limits,
+            outputs);
     var network = new Overheard(host.network(), holder::onSent, holder::onRead);
     this.core = new WorkerCore(new Host(loop, network, host.random()), contact, spec, handler);
     loop.execute(() -> core.start(JOIN_NANOS, () -> ready = true));
@@ -136,6 +153,23 @@ public final class SimWorker {
   public SimWorker observedBy(Consumer<Delivery> observer) {
     onHandled = observer;
     return this;
+  }
+
+  /** Runs for each message of each call, even of one that is to throw. */
+  public SimWorker forwarding(ForwardingHandler value) {
+    forwarder = value;
+    return this;
+  }
+
+  /** For a topic of outputs, which no producer has sent, so that the history lacks them. */
+  public SimWorker unchecked() {
+    isChecked = false;
+    return this;
+  }
+
+  /** Why it has stopped, unless it was asked to. */
+  public Optional<Problem> problem() {
+    return problem;
   }
 
   /** Gives its slices back and stays connected, or takes work again. */
@@ -206,9 +240,12 @@ public final class SimWorker {
       for (Delivery delivery : batch) {
         nanos += delays.applyAsLong(delivery);
       }
+      for (int i = 0; forwarder != null && i < batch.size(); i++) {
+        forward(batch.get(i), outputs.collectorFor(call, i));
+      }
       Runnable ended = caller.begin(batch);
       Optional<Exception> error = batch.stream().filter(accepts.negate()).findFirst().map(errors);
-      if (error.isEmpty()) {
+      if (error.isEmpty() && isChecked) {
         batch.forEach(this::record);
       }
       loop.schedule(
@@ -221,6 +258,15 @@ public final class SimWorker {
           });
     }
 
+    private void forward(Delivery delivery, OutputTopics.Collector collector) {
+      try {
+        forwarder.handle(delivery, collector::add);
+      } catch (Exception e) {
+        throw new IllegalStateException(e);
+      }
+      collector.keep();
+    }
+
     private void record(Delivery delivery) {
       Sent sent = group.onHandled(delivery);
       holder.onHandled(sent, delivery);
@@ -229,7 +275,8 @@ public final class SimWorker {
     }
 
     @Override
-    public void onStopped(Optional<Problem> problem) {
+    public void onStopped(Optional<Problem> why) {
+      problem = why;
       stopped = true;
       holder.onEnded();
       caller.onStopped();

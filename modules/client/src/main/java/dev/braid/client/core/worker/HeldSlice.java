@@ -49,6 +49,7 @@ final class HeldSlice {
   final ParkedFilter parked;
   final PageQueue pages;
   final Unfinished unfinished = new Unfinished();
+  final SliceOutputs outputs = new SliceOutputs(this);
   final TracedMessages traced = new TracedMessages();
 
   /** Unfinished messages whose predecessors have been handled, and that have never failed. */
@@ -141,7 +142,8 @@ final class HeldSlice {
   boolean isOf(Reply.Assign other) {
     return assign.lane() == other.lane()
         && assign.group() == other.group()
-        && assign.range().equals(other.range());
+        && assign.range().equals(other.range())
+        && outputs.areKnownAt(other.offset());
   }
 
   /** The failures under earlier grants. */
@@ -240,12 +242,13 @@ final class HeldSlice {
   Request.Return toReturn() {
     return new Request.Return(
         grant,
-        handled(),
-        unfinished.overtaken(1, pages.consumed()).stream().findFirst(),
+        outputs.limit(handled()),
+        outputs.limit(unfinished.overtaken(1, pages.consumed())).stream().findFirst(),
         timedOutBelow,
         pages.held(),
         failedAttempts(),
-        unfinished.overtaken(leavesQueues ? assign.mayLeave() : 0, pages.consumed()));
+        outputs.limit(
+            unfinished.overtaken(leavesQueues ? assign.mayLeave() : 0, pages.consumed())));
   }
 
   long lane() {
@@ -339,7 +342,7 @@ final class HeldSlice {
 
   /** A drain does not wait for retries, nor for a lease: the next worker repeats what is left. */
   private boolean isInUse(long now) {
-    return inCalls > 0 || (unfinished.first() != null && mayCall(now));
+    return inCalls > 0 || (unfinished.first() != null && mayCall(now)) || outputs.areAwaited(now);
   }
 
   /** Everything below this offset has been handled. */
@@ -417,7 +420,7 @@ final class HeldSlice {
     int queuedMillis = (int) Math.min(queuedNanos() / Clock.MILLISECOND, Integer.MAX_VALUE);
     return new Request.Progress(
         grant,
-        handled(),
+        outputs.limit(handled()),
         pages.consumed(),
         received,
         answers,

@@ -2,11 +2,9 @@ package dev.braid.client.core.worker;
 
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.MalformedException;
-import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.Ids;
-import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -202,22 +200,7 @@ public final class Inbox {
   /** The leader hears only of a message that holds up its slice. */
   private void reportFailure(Pending message, String error) {
     if (message == message.slice.unfinished.first()) {
-      Delivery delivery = message.decode();
-      var failure =
-          new Failure(
-              delivery.offset(),
-              delivery.id(),
-              SubKey.of(delivery.message()),
-              delivery.attempt(),
-              message.rejections,
-              error);
-      reports.send(
-          message.slice.node,
-          new Request.Failed(
-              message.slice.grant,
-              failure,
-              Retries.failingKeyOf(message.slice),
-              message.slice.pages.held()));
+      message.slice.outputs.report(message.toFailed(error), reports);
     }
   }
 
@@ -239,6 +222,7 @@ public final class Inbox {
   private void returnOrReport(HeldSlice slice, long now) {
     slice.traced.onHandledBelow(slice.handled(), clock);
     slice.leaveLongQueues(now);
+    slice.outputs.send(reports, now);
     if (slice.isReadyToReturn(now)) {
       giveBack(slice, now);
     } else if (slice.state() != HeldSlice.State.RETURNED && slice.isWorthReporting(creditBytes)) {
@@ -260,6 +244,7 @@ public final class Inbox {
       // A log that has gone back has used the grant again, so the slice's offsets must not reach
       // it.
       giveUp(node, new Request.Return(assign.grant(), 0));
+      slice.outputs.abandon();
       advance(slice, HeldSlice.State.STOPPING);
       return;
     }
@@ -269,6 +254,7 @@ public final class Inbox {
     scheduler.offer(slice, clock.nanos());
     shareBuffer();
     reports.send(node, slice.report());
+    slice.outputs.resend(reports, clock.nanos());
   }
 
   synchronized void lease(int node, Reply.Lease lease) {
@@ -313,6 +299,16 @@ public final class Inbox {
     }
     scheduler.offer(slice, now);
     returnOrReport(slice, now);
+  }
+
+  synchronized void onOutputsTaken(Reply.OutputsTaken answer) {
+    HeldSlice slice = slices.get(answer.grant());
+    if (slice != null) {
+      long now = clock.nanos();
+      slice.outputs.onAnswer(answer, reports, now);
+      scheduler.offer(slice, now);
+      returnOrReport(slice, now);
+    }
   }
 
   private void evict(HeldSlice slice) {
@@ -399,6 +395,7 @@ public final class Inbox {
       if (slice.hasDrainedFor(isStuck() ? 0 : limits.timeoutNanos(), now)) {
         slice.advanceTo(HeldSlice.State.STOPPING, now);
       }
+      slice.outputs.send(reports, now);
       scheduler.offer(slice, now);
       if (slice.isReadyToReturn(now)) {
         giveBack(slice, now);
@@ -470,6 +467,11 @@ public final class Inbox {
   /** The size of the pages and messages that it holds. */
   public synchronized long heldBytes() {
     return scheduler.heldBytes();
+  }
+
+  /** The size of the outputs that it holds besides. */
+  public synchronized long outputBytes() {
+    return slices.values().stream().mapToLong(it -> it.outputs.bytes()).sum();
   }
 
   synchronized long costNanos() {

@@ -5,8 +5,12 @@ import static dev.braid.protocol.Invariant.check;
 import dev.braid.protocol.codec.ByteReader;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.model.Delivery;
+import dev.braid.protocol.model.Failure;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Records;
+import dev.braid.protocol.model.SubKey;
+import dev.braid.protocol.wire.Output;
+import dev.braid.protocol.wire.Request;
 import java.util.Arrays;
 import java.util.List;
 
@@ -73,6 +77,9 @@ final class Pending {
   /** How many of the last of those, in a row, said that it is poison. */
   int rejections;
 
+  /** What its last call forwarded. */
+  List<Output> outputs = List.of();
+
   /** Throws {@link MalformedException} if the record could not be decoded. */
   Pending(HeldSlice slice, Page.Item item) {
     byte[] record = item.record();
@@ -99,6 +106,14 @@ final class Pending {
 
   Delivery decode() {
     return item.decode(attempt);
+  }
+
+  Request.Failed toFailed(String error) {
+    Delivery delivery = decode();
+    SubKey subKey = SubKey.of(delivery.message());
+    var failure = new Failure(offset(), delivery.id(), subKey, attempt, rejections, error);
+    return new Request.Failed(
+        slice.grant, failure, Retries.failingKeyOf(slice), slice.pages.held());
   }
 
   /** By their bytes, since sub-keys may share a position. */

@@ -15,6 +15,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Host;
 import dev.braid.protocol.port.Loop;
 import dev.braid.protocol.wire.Operation;
+import dev.braid.protocol.wire.Output;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * A worker's side of its group. It tells the nodes of its {@link WorkerRoutes} that it is alive and
@@ -50,7 +52,18 @@ public final class WorkerCore implements Link.Listener {
       String topic,
       String group,
       GroupSettings settings,
-      HandlerLimits limits) {}
+      HandlerLimits limits,
+      OutputTopics outputs) {
+    public Spec(
+        long id,
+        String name,
+        String topic,
+        String group,
+        GroupSettings settings,
+        HandlerLimits limits) {
+      this(id, name, topic, group, settings, limits, OutputTopics.NONE);
+    }
+  }
 
   /** The IDs behind the names of its topic and group. */
   public record Joined(int topic, int groupFirstId) {}
@@ -136,8 +149,9 @@ public final class WorkerCore implements Link.Listener {
             stop(Optional.of(deleted()));
           }
         };
-    new GroupFinder(host, contact, spec, timeoutNanos, found, it -> stop(Optional.of(it)))
-        .find(earlier.isEmpty());
+    Consumer<Problem> failed = it -> stop(Optional.of(it));
+    var finder = new GroupFinder(host, contact, spec, timeoutNanos, found, failed);
+    spec.outputs().find(host, contact, timeoutNanos, () -> finder.find(earlier.isEmpty()), failed);
   }
 
   public Optional<Joined> joined() {
@@ -230,6 +244,10 @@ public final class WorkerCore implements Link.Listener {
         inbox.revokeAll();
       }
       tellSoon(link.node());
+    } else if (reply instanceof Reply.OutputsTaken taken) {
+      inbox.onOutputsTaken(taken);
+      taken.problem().filter(it -> it.code() != Problem.Code.UNAVAILABLE).ifPresent(this::leaveFor);
+      owner.wake();
     } else if (reply instanceof Reply.Revoke revoke) {
       inbox.revoke(link.node(), revoke.grant());
     } else if (reply instanceof Reply.Nodes news && news.version() >= nodesVersion) {
@@ -433,7 +451,11 @@ public final class WorkerCore implements Link.Listener {
       tellAllIfNews(status()); // No backlog can be shared out until its cost is known.
     }
     Link link = links.to(node);
-    if (link != null) {
+    if (link != null && request instanceof Request.Outputs && link.format() < Output.FORMAT) {
+      if (link.wasWelcomed()) {
+        link.abandon(); // Its node had yet to hear of the upgrade. They are sent again.
+      }
+    } else if (link != null) {
       routes.need(node);
       // A new connection must say whose it is, and a failure is judged by the worker's health.
       if (!toldAt.containsKey(node) || request instanceof Request.Failed) {
