@@ -65,6 +65,20 @@ class FillerTest {
   }
 
   @Test
+  void aSmallEntryAmongLargeOnesBringsNoFiller() {
+    Cluster cluster = new Cluster(1, 1, LogSettings.DEFAULT);
+    cluster.bodyBytes = 40_000;
+    cluster.write(40);
+    long before = size(cluster.node(1));
+    cluster.bodyBytes = Node.BODY_BYTES;
+    cluster.write(1);
+    assertThat(size(cluster.node(1))).isEqualTo(before + Node.FRAME_BYTES);
+
+    cluster.write(30);
+    assertThat(size(cluster.node(1))).isGreaterThan(before + 100_000);
+  }
+
+  @Test
   void aDeposedLeaderCutsItsEntryAndFillsAgain() {
     Cluster cluster = busy(3, CLOSING_SOON);
     cluster.isolate(cluster.node(1));

@@ -17,8 +17,11 @@ final class Filler {
   /** A quiet log's segment stays small. */
   private static final int FROM_BYTES = 4 * STEP_BYTES;
 
-  /** Writing the place of a larger entry twice would cost more than its sync saves. */
-  private static final int SMALL_ENTRY_BYTES = STEP_BYTES / 8;
+  /** Writing the place of larger entries twice costs more bytes than the file system saves. */
+  private static final int SMALL_ENTRY_BYTES = 12 << 10;
+
+  /** The usual entry follows about this many. One small one says nothing of what comes next. */
+  private static final int USUAL_ENTRIES = 8;
 
   /**
    * A disk with less room gets none. Topics' quotas follow the last of the room, which would
@@ -39,6 +42,8 @@ final class Filler {
   /** Where the open segment's last filler ends; or 0. */
   private int filledTo;
 
+  private int usualBytes;
+
   Filler(Folder folder, Supplier<DiskSpace> space) {
     this.folder = folder;
     this.space = space;
@@ -46,13 +51,14 @@ final class Filler {
 
   void onWritten(String file, Entry entry) {
     int end = entry.at + entry.length();
+    usualBytes += (entry.length() - usualBytes) / USUAL_ENTRIES;
     if (entry.closes()) {
       if (filledTo > end) {
         folder.truncate(file, end);
       }
       filledTo = 0;
     } else if (end >= Math.max(filledTo, FROM_BYTES)
-        && entry.length() <= SMALL_ENTRY_BYTES
+        && Math.max(usualBytes, entry.length()) <= SMALL_ENTRY_BYTES
         && space.get().availableBytes() >= ROOM_BYTES) {
       folder.write(file, end, STEP);
       filledTo = end + STEP_BYTES;
