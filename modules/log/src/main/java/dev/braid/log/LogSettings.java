@@ -10,7 +10,7 @@ package dev.braid.log;
  *     followers
  * @param copyBytesPerSecond the most that a replica copies from its peers. With no limit, it copies
  *     as fast as it can without delaying commits
- * @param scrubBytesPerSecond the pace at which closed segments are reread for damage
+ * @param scrubBytesPerSecond the least pace at which closed segments are reread for damage
  * @param trustDisk lets a restarted replica vote without waiting for its peers' word, so its log
  *     goes on even if another replica is down. That gain has not been measured. It is off because a
  *     disk cannot tell that it was restored from a copy, and trusting one can lose messages. Turn

@@ -8,6 +8,8 @@ import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.TopicSizes;
 import dev.braid.broker.group.StretchReader;
 import dev.braid.broker.group.WorkerRegistry;
+import dev.braid.broker.lane.Lane;
+import dev.braid.broker.lane.LaneIndex;
 import dev.braid.broker.lane.Lanes;
 import dev.braid.broker.lead.LeaderClock;
 import dev.braid.broker.lead.LeaderContext;
@@ -41,6 +43,9 @@ import java.util.function.Predicate;
 
 /** One replica of a log of lanes: its state, and while it leads, its {@link Leader}. */
 final class LaneLog implements StateMachine, CheckedLog {
+  /** Or a sale's young lanes would be reread as fast as they are written. */
+  private static final double LEAST_LIFETIME_SECONDS = 3_600;
+
   private final LogContext node;
   private final int id;
   private final Replica replica;
@@ -219,6 +224,25 @@ final class LaneLog implements StateMachine, CheckedLog {
   @Override
   public long bufferBytes(long fullBytes) {
     return node.buffers().of(fullBytes);
+  }
+
+  /**
+   * Each lane replaces its bytes in the time since its oldest message, be it trimmed by age or
+   * size.
+   */
+  @Override
+  public long lifetimeSeconds() {
+    double bytes = 0;
+    double bytesPerSecond = 0;
+    for (Lane lane : lanes.all()) {
+      LaneIndex index = lane.index();
+      if (index.start() < index.end()) {
+        long ageMillis = lanes.clock().timeMillis() - index.millisAt(index.start());
+        bytes += index.bytes();
+        bytesPerSecond += index.bytes() / Math.max(LEAST_LIFETIME_SECONDS, ageMillis / 1e3);
+      }
+    }
+    return bytes == 0 ? Long.MAX_VALUE : Math.round(bytes / bytesPerSecond);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.braid.log.DiskSpace;
 import dev.braid.log.LogMessage;
 import dev.braid.log.ReplicaContext;
 import dev.braid.log.Segment;
+import dev.braid.log.Ticks;
 import dev.braid.log.store.Archive;
 import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Recovery;
@@ -11,6 +12,7 @@ import dev.braid.log.store.SmallFileScrubber;
 import dev.braid.log.store.Tail;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.port.Files;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,6 +34,7 @@ final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final long REST_NANOS = 10 * Clock.SECOND;
   private static final long RETRY_NANOS = 200 * Clock.MILLISECOND;
+  private static final int PASSES_IN_A_LIFETIME = 2;
 
   private final ReplicaContext context;
   private final Archive archive;
@@ -61,6 +64,9 @@ final class Scrubber {
   private long scrubAt;
   private CRC32C scrubSum = new CRC32C();
   private long scrubbedBytes;
+
+  /** The pace that the log's size calls for, whatever the settings say. */
+  private long neededBytesPerSecond;
 
   Scrubber(
       ReplicaContext context,
@@ -239,11 +245,13 @@ final class Scrubber {
     Segment.Part part = unscrubbed.element();
     long from = scrubbedBytes;
     CRC32C sum = scrubSum;
+    // It gets a turn only at a tick, and may just miss the next.
+    long to = from + 2 * neededBytesPerSecond / (Clock.SECOND / Ticks.NANOS);
     scrubAt = Long.MAX_VALUE;
     archive
         .folder()
         .read(
-            files -> part.digest(files.uncached(), part.name(), from, sum),
+            files -> digest(files.uncached(), part, from, to, sum),
             next -> {
               scrubbedBytes = next;
               if (archive.isEvicted(part.segment())) {
@@ -258,9 +266,18 @@ final class Scrubber {
                 scrubSum = new CRC32C();
               }
               long bytes = Math.max(0, next - from);
-              scrubAt =
-                  context.nanos() + bytes * Clock.SECOND / context.settings().scrubBytesPerSecond();
+              long pace = Math.max(neededBytesPerSecond, context.settings().scrubBytesPerSecond());
+              scrubAt = context.nanos() + bytes * Clock.SECOND / pace;
             });
+  }
+
+  /** Reads at least one stretch. Returns where the next starts, or -1. */
+  private static long digest(Files files, Segment.Part part, long from, long to, CRC32C sum) {
+    long next = from;
+    do {
+      next = part.digest(files, part.name(), next, sum);
+    } while (next >= 0 && next < Math.min(to, part.bytes()));
+    return next;
   }
 
   /** False at the end of a pass. */
@@ -272,6 +289,7 @@ final class Scrubber {
       nextToScrub = 0;
       return false;
     }
+    neededBytesPerSecond = PASSES_IN_A_LIFETIME * archive.bytes() / machine.lifetimeSeconds();
     unscrubbed.addAll(rest.getFirst().parts());
     nextToScrub = rest.getFirst().end();
     return true;

@@ -43,6 +43,11 @@ public interface StateMachine extends Archive.Guard {
     return fullBytes;
   }
 
+  /** About how long it keeps a closed segment. Each should be reread for damage in that time. */
+  default long lifetimeSeconds() {
+    return Long.MAX_VALUE;
+  }
+
   /** At each tick while it is up to date: a chance to look for {@linkplain Archive#holes holes}. */
   default void audit() {}
 

@@ -16,13 +16,13 @@ import java.util.List;
 
 /** Makes the bytes of one {@link CompressedFile}, off the loop. */
 public final class Compressor {
-  /** On payment events, level 3 is slower and saves no more. */
+  /** On payment events, level 3 saves only a hundredth more. */
   private static final int LEVEL = 1;
 
   private static final int SAMPLES = 8;
   private static final int SAMPLE_BYTES = 16 << 10;
 
-  /** To save less is not worth writing the rest again. Random values with their keys save 10%. */
+  /** To save less is not worth writing the rest again. */
   private static final double LEAST_SAVING = 0.25;
 
   private final byte[] plain = new byte[BLOCK_BYTES];
