@@ -2,8 +2,9 @@
 
 from ._cluster import Cluster
 from ._member import WorkerOptions
+from ._outputs import Outputs
 from ._sender import ProducerOptions
-from ._threaded import NamedProducer, Producer, Worker
+from ._threaded import ForwardingWorker, NamedProducer, Producer, Worker
 from ._types import (
     BraidError,
     Delivery,
@@ -20,9 +21,11 @@ __all__ = [
     "BraidError",
     "Cluster",
     "Delivery",
+    "ForwardingWorker",
     "Message",
     "NamedProducer",
     "NumberConflictError",
+    "Outputs",
     "PoisonMessageError",
     "Producer",
     "ProducerOptions",

@@ -3,7 +3,7 @@
 import queue
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from math import ceil, inf
@@ -12,6 +12,7 @@ from typing import Literal
 
 from . import braid_pb2 as wire
 from ._cluster import Cluster, ElapsedClock, Gateways, SilenceError, log
+from ._outputs import Outputs, close_all, requests_of
 from ._types import BraidError, Delivery, Message, PoisonMessageError
 from ._vouchers import Plan
 from ._watchdog import watchdog
@@ -77,6 +78,10 @@ class Member:
         self._stream: _Stream | None = None
         self._stopping = self._aborted = False
 
+    def forward_to(self, topics: Sequence[str]) -> None:
+        """Before `run`."""
+        self._join.output_topics.extend(topics)
+
     def run(self, submit: Callable[["Call"], object]) -> None:
         with watchdog.running():
             while not self._stopping:
@@ -133,6 +138,8 @@ class _Stream:
         self._member._gateways.failures = 0
         match response.WhichOneof("response"):
             case None if response.HasField("binding"):
+                if len(response.binding.output_topics) != len(self._member._join.output_topics):
+                    raise BraidError("FAILED_PRECONDITION", "the gateway is too old to forward: upgrade the cluster")
                 self._member._join.binding.CopyFrom(response.binding)
                 self._open(response)
             case None:
@@ -230,6 +237,8 @@ class Call:
     def __init__(self, stream: _Stream, batch: wire.Batch) -> None:
         self._stream = stream
         self._batch = batch
+        topics = tuple(stream._member._join.output_topics)
+        self.outputs = [Outputs(topics, it) for it in range(len(batch.deliveries))] if topics else []
 
     def begin(self) -> list[Delivery] | None:
         """Call it just before the handler, and then `end`. None if the handler must not be called now."""
@@ -248,7 +257,10 @@ class Call:
 
     def end(self, error: BaseException | None) -> None:
         result = wire.ConsumeRequest.Result(batch_id=self._batch.id)
+        close_all(self.outputs)
         if error is None:
+            for request in requests_of(self._batch.id, self.outputs):
+                self._stream.outbox.put(request)
             result.handled.SetInParent()
         else:
             log.warning("the handler failed on a batch of %d", len(self._batch.deliveries), exc_info=error)

@@ -13,6 +13,7 @@ from typing import TypeAlias
 
 from . import braid_pb2 as wire
 from ._cluster import Cluster, ElapsedClock, Gateways, SilenceError
+from ._outputs import copy_message
 from ._types import BraidError, Message, NumberConflictError, Receipt, SendError, Status, UnprovedError
 
 _SILENCE_SECONDS = 2
@@ -275,20 +276,8 @@ def _resolve(outcomes: Sequence[tuple[_Send, Receipt | SendError]]) -> None:
 
 
 def _encode(number: int, message: Message) -> bytes:
-    if not (isinstance(message.key, str) and isinstance(message.sub_key, str) and isinstance(message.value, bytes)):
-        raise TypeError("a message's key and sub-key must be str, and its value bytes")
     request = wire.ProduceRequest()
-    out = request.records.add(number=number).message
-    out.key, out.sub_key, out.value = message.key, message.sub_key, message.value
-    keys = len(message.key.encode()), len(message.sub_key.encode())
-    size = sum(keys) + len(message.value)
-    for name, value in message.headers.items():
-        if not (isinstance(name, str) and isinstance(value, bytes)):
-            raise TypeError("a header's name must be str, and its value bytes")
-        out.headers.add(name=name, value=value)
-        size += len(name.encode()) + len(value)
-    if size > 1 << 20 or len(message.headers) > 128 or max(keys) > 1024:
-        raise ValueError("a message may have 1 MiB, 128 headers, and 1,024 bytes in its key or sub-key")
+    copy_message(message, request.records.add(number=number).message)
     encoded: bytes = request.SerializeToString()
     return encoded
 

@@ -3,12 +3,13 @@
 import inspect
 import queue
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import TypeVar
 
 from ._cluster import Cluster
 from ._member import Call, Member, WorkerOptions
+from ._outputs import Outputs, require_topics
 from ._sender import ProducerOptions, Sender, require_name
 from ._types import Delivery, Message, Receipt
 
@@ -99,7 +100,7 @@ class Worker:
     ) -> None:
         options = options or WorkerOptions()
         self._member = Member(cluster, topic, group, options)
-        self._handler: Callable[[list[Delivery]], object] = handler
+        self._handler: Callable[[list[Delivery], list[Outputs]], object] = lambda batch, _: handler(batch)
         self._concurrency = options.concurrency
         self._calls: queue.SimpleQueue[Call | None] = queue.SimpleQueue()
         self._failure: BaseException | None = None
@@ -133,7 +134,7 @@ class Worker:
     def _make(self, call: Call, batch: list[Delivery]) -> None:
         is_unrun = False
         try:
-            result = self._handler(batch)
+            result = self._handler(batch, call.outputs)
             is_unrun = inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result)
             if is_unrun:
                 raise TypeError("the handler returned without running: an async one needs braid.aio.Worker")
@@ -143,3 +144,24 @@ class Worker:
                 raise
         else:
             call.end(None)
+
+
+class ForwardingWorker(Worker):
+    """A worker that writes to other topics, with no duplicates. See docs/forwarding.md.
+
+    The handler gets one `Outputs` for each delivery. It may be called again for a message, but only one call's
+    outputs are stored.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        topic: str,
+        group: str,
+        output_topics: Sequence[str],
+        handler: Callable[[list[Delivery], list[Outputs]], None],
+        options: WorkerOptions | None = None,
+    ) -> None:
+        super().__init__(cluster, topic, group, lambda _: None, options)
+        self._member.forward_to(require_topics(output_topics))
+        self._handler = handler

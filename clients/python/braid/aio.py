@@ -5,15 +5,16 @@ import concurrent.futures
 import contextlib
 import inspect
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from ._cluster import Cluster
 from ._member import Call, Member, WorkerOptions
+from ._outputs import Outputs, require_topics
 from ._sender import ProducerOptions, Sender, require_name
 from ._types import Delivery, Message, Receipt
 
-__all__ = ["NamedProducer", "Producer", "Worker"]
+__all__ = ["ForwardingWorker", "NamedProducer", "Producer", "Worker"]
 
 _Self = TypeVar("_Self")
 
@@ -125,7 +126,7 @@ class Worker:
         options: WorkerOptions | None = None,
     ) -> None:
         self._member = Member(cluster, topic, group, options or WorkerOptions())
-        self._handler = handler
+        self._handler: Callable[[list[Delivery], list[Outputs]], Awaitable[object]] = lambda batch, _: handler(batch)
         self._tasks: set[asyncio.Task[None]] = set()
         self._ended = False
         self._failure: TypeError | None = None
@@ -157,7 +158,7 @@ class Worker:
     async def _make(self, call: Call) -> None:
         if batch := call.begin():
             try:
-                await self._handle(batch)
+                await self._handle(batch, call.outputs)
             except BaseException as e:  # A CancelledError too, which may come from anything that the handler awaits.
                 call.end(e)
                 if isinstance(e, KeyboardInterrupt | SystemExit):
@@ -165,14 +166,31 @@ class Worker:
             else:
                 call.end(None)
 
-    async def _handle(self, batch: list[Delivery]) -> None:
+    async def _handle(self, batch: list[Delivery], outputs: list[Outputs]) -> None:
         """A generator or a coroutine is returned before its body runs, so that must not acknowledge the batch."""
-        returned = self._handler(batch)
+        returned = self._handler(batch, outputs)
         result = returned if _is_generator(returned) and not inspect.isawaitable(returned) else await returned
         if _is_generator(result) or inspect.iscoroutine(result):
             self._failure = TypeError("the handler returned without running: it gave a generator, or lacks an await")
             self.stop()
             raise self._failure
+
+
+class ForwardingWorker(Worker):
+    """As `braid.ForwardingWorker`, but each call of the handler is a task."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        topic: str,
+        group: str,
+        output_topics: Sequence[str],
+        handler: Callable[[list[Delivery], list[Outputs]], Awaitable[object]],
+        options: WorkerOptions | None = None,
+    ) -> None:
+        super().__init__(cluster, topic, group, lambda batch: handler(batch, []), options)
+        self._member.forward_to(require_topics(output_topics))
+        self._handler = handler
 
 
 def _is_generator(result: object) -> bool:

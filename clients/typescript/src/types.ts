@@ -22,6 +22,12 @@ export interface Delivery {
   logTimeMillis: number;
 }
 
+/** Takes what a handler forwards for one message, until that call ends. */
+export interface Outputs {
+  /** It never waits, and nothing is sent unless the call returns. Throws beyond a limit, or for another topic. */
+  forward(topic: string, message: Message): void;
+}
+
 /** The message with this ID is fsynced on a majority. docs/named-producers.md explains each status. */
 export interface Receipt {
   id: string;

@@ -8,7 +8,8 @@ import type { Binding } from "./generated/braid/v1/Binding.js";
 import type { ConsumeRequest } from "./generated/braid/v1/ConsumeRequest.js";
 import type { ConsumeResponse__Output as Response } from "./generated/braid/v1/ConsumeResponse.js";
 import { fromWire } from "./messages.js";
-import { type Delivery, PoisonMessageError } from "./types.js";
+import { BatchOutputs } from "./outputs.js";
+import { type Delivery, type Outputs, PoisonMessageError } from "./types.js";
 import { startVouchers } from "./vouchers.js";
 
 const SILENCE_MS = 2_000;
@@ -27,6 +28,7 @@ const REST_SHARE = 0.05;
 /** What a worker keeps from one stream to the next. */
 interface Lasting {
   readonly group: string;
+  readonly outputTopics: string[];
   readonly timeoutMillis: number;
   /** When each running call began. Those of earlier streams have timed out. */
   readonly calls: Map<Promise<unknown>, number>;
@@ -35,6 +37,9 @@ interface Lasting {
 
 /** Returning acknowledges the batch, and throwing has it retried. It must not block the event loop for 2 s. */
 export type Handler = (batch: Delivery[]) => unknown;
+
+/** With the option `forwardTo`, it gets one `Outputs` for each delivery. Only one call's outputs of it are stored. */
+export type ForwardingHandler = (batch: Delivery[], outputs: Outputs[]) => unknown;
 
 export interface WorkerOptions {
   /** For people, in `braid group describe`. */
@@ -51,24 +56,27 @@ export interface WorkerOptions {
   start?: "beginning" | "end" | Date;
   /** Whether a new group's child lanes wait only for their own ranges of their parents. */
   relaxed?: boolean;
+  /** The topics to which the handler may forward, with no duplicates. See docs/forwarding.md. Default: none. */
+  forwardTo?: readonly string[];
 }
 
 /** One member of a group. Delivery is at least once, so make the handler idempotent by each ID. */
 export class Worker {
   readonly #gateways: Gateways;
   readonly #join: ConsumeRequest["join"];
-  readonly #handler: Handler;
+  readonly #handler: ForwardingHandler;
   readonly #concurrency: number;
   readonly #lasting: Lasting;
   #membership?: Membership;
   #stopping = false;
   #failure?: TypeError;
 
-  constructor(cluster: Cluster, topic: string, group: string, handler: Handler, options: WorkerOptions = {}) {
+  constructor(cluster: Cluster, topic: string, group: string, handler: ForwardingHandler, options: WorkerOptions = {}) {
     const {
       name = "",
       start = "beginning",
       relaxed,
+      forwardTo = [],
       maxBatch,
       concurrency,
       handlerTimeoutMillis,
@@ -85,11 +93,15 @@ export class Worker {
     if (![topic, group, name].every((it) => typeof it === "string") || typeof handler !== "function") {
       throw new TypeError("a worker needs the names of a topic and a group, and a function");
     }
+    if (!Array.isArray(forwardTo) || !forwardTo.every((it) => typeof it === "string")) {
+      throw new TypeError("forwardTo must be an array of topics' names");
+    }
+    const outputTopics = [...new Set(forwardTo)];
     this.#gateways = new Gateways(cluster);
-    this.#join = { topic, group, workerName: name, startMillis, relaxed, ...limits };
-    this.#handler = handler;
+    this.#join = { topic, group, workerName: name, startMillis, relaxed, outputTopics, ...limits };
+    this.#handler = outputTopics.length ? handler : (batch) => (handler as Handler)(batch);
     this.#concurrency = concurrency ?? 1;
-    this.#lasting = { group, timeoutMillis: handlerTimeoutMillis ?? 30_000, calls: new Map() };
+    this.#lasting = { group, outputTopics, timeoutMillis: handlerTimeoutMillis ?? 30_000, calls: new Map() };
   }
 
   /**
@@ -102,7 +114,7 @@ export class Worker {
     signal?.addEventListener("abort", stop);
     try {
       while (!this.#stopping && !signal?.aborted) {
-        this.#membership = new Membership(this.#gateways, this.#lasting, (batch) => this.#handle(batch));
+        this.#membership = new Membership(this.#gateways, this.#lasting, (...call) => this.#handle(...call));
         this.#membership.write({ join: { ...this.#join, binding: this.#lasting.binding, concurrency: places() } });
         await this.#membership.ended(() => this.#stopping || places() > 0);
         await this.#gateways.backOff();
@@ -120,8 +132,8 @@ export class Worker {
   }
 
   /** A generator returns before its body runs, so that must not acknowledge the batch. */
-  async #handle(batch: Delivery[]): Promise<void> {
-    if (!types.isGeneratorObject(await this.#handler.call(undefined, batch))) return;
+  async #handle(batch: Delivery[], outputs: Outputs[]): Promise<void> {
+    if (!types.isGeneratorObject(await this.#handler.call(undefined, batch, outputs))) return;
     this.#failure = new TypeError("the handler returned without running: it must not be or return a generator");
     this.stop();
     throw this.#failure;
@@ -149,7 +161,7 @@ class Membership implements Listener<Response> {
   constructor(
     readonly gateways: Gateways,
     readonly lasting: Lasting,
-    readonly handler: Handler,
+    readonly handler: ForwardingHandler,
   ) {
     this.#hung = [...lasting.calls.keys()];
     this.#stream = gateways.open("Consume", this);
@@ -197,6 +209,8 @@ class Membership implements Listener<Response> {
       if (late && beginByMillis) this.#waiting.set(batchId, { ...late, beginByMillis });
       else this.#waiting.delete(batchId);
       this.#beginNext();
+    } else if (binding && binding.outputTopics.length !== this.lasting.outputTopics.length) {
+      this.#stream.abandon("FAILED_PRECONDITION", "the gateway is too old to forward: upgrade the cluster");
     } else if (binding) {
       this.lasting.binding = binding;
       const request = { group: this.lasting.group, binding, secret };
@@ -270,7 +284,10 @@ class Membership implements Listener<Response> {
   #begin(batch: Batch, deliveries: Delivery[]): void {
     const began = performance.now();
     this.#tellVouchers([...this.#ages(), 0]); // First, since the handler may block at once.
-    const call = this.#call(deliveries).then((outcome) => {
+    const outputs = new BatchOutputs(this.lasting.outputTopics, deliveries.length);
+    const call = this.#call(deliveries, outputs.forHandler).then((outcome) => {
+      const parts = outputs.close(batch.id);
+      for (const part of outcome?.handled ? parts : []) this.write(part);
       this.write({ result: { batchId: batch.id, ...outcome } });
       this.#callEndedAt = performance.now();
       this.lasting.calls.delete(call);
@@ -279,9 +296,9 @@ class Membership implements Listener<Response> {
     this.lasting.calls.set(call, began);
   }
 
-  async #call(deliveries: Delivery[]): Promise<ConsumeRequest["result"]> {
+  async #call(deliveries: Delivery[], outputs: Outputs[]): Promise<ConsumeRequest["result"]> {
     try {
-      await this.handler.call(undefined, deliveries);
+      await this.handler.call(undefined, deliveries, outputs);
       return { handled: {} };
     } catch (error) {
       this.gateways.logger.warn("braid: the handler failed:", error);

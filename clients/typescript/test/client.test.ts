@@ -15,6 +15,7 @@ import {
   type Delivery,
   NamedProducer,
   NumberConflictError,
+  type Outputs,
   PoisonMessageError,
   Producer,
   SendError,
@@ -435,4 +436,67 @@ test("a certificate or a token names the principal", async () => {
   await producer.send(PAYMENT);
   await assert.rejects(read("payments", 1, as("shop")), /PERMISSION_DENIED: shop may not/);
   assert.ok((await read("payments", 1, as("admin"))).length);
+});
+
+test("one call's outputs are stored in order, through failures and broken connections", async () => {
+  const [topic, output] = [newTopic("inputs"), newTopic("outputs")];
+  await using producer = new Producer(CLUSTER, topic);
+  const numbers = [...Array(1000).keys()];
+  await Promise.all(numbers.map((it) => producer.send({ ...PAYMENT, value: `${it}` })));
+  const link = await newLink(1e9);
+  let calls = 0;
+  const handle = (batch: Delivery[], outputs: Outputs[]) => {
+    const call = calls++;
+    for (const [place, { message }] of batch.entries()) {
+      for (const part of "ab") {
+        const value = `${message.value}${part}`.padEnd(6000);
+        outputs[place].forward(output, { ...PAYMENT, value, headers: { call: `${call}` } });
+      }
+    }
+    if (call === 1) throw new Error("these outputs must not count");
+    if (call === 4 || call === 6) link.sockets.at(-1)?.destroy();
+  };
+  const cluster = new Cluster(link.cluster.addresses[0], CLUSTER.options);
+  const worker = new Worker(cluster, topic, "fraud", handle, { forwardTo: [output], maxBatch: 100 });
+  const running = worker.run();
+  const stored = (await read(output, 2000)).map((it) => it.message);
+  worker.stop();
+  await running;
+
+  const expected = numbers.flatMap((it) => [`${it}a`, `${it}b`]);
+  assert.deepEqual(
+    stored.map((it) => `${it.value}`.trim()),
+    expected,
+  );
+  const madeBy = stored.map((it) => `${it.headers.call}`);
+  assert.ok(madeBy.every((call, place) => call !== "1" && call === madeBy[place ^ 1]));
+});
+
+test("a worker forwards the largest message, and refuses mistakes and an old gateway", async () => {
+  const [topic, output] = [newTopic("large-inputs"), newTopic("large-outputs")];
+  await using producer = new Producer(CLUSTER, topic);
+  await producer.send(PAYMENT);
+  const largest = { key: "k", subKey: "o", value: Buffer.alloc((1 << 20) - 2) };
+  const kept: Outputs[] = [];
+  const handle = (_: Delivery[], [own]: Outputs[]) => {
+    worker.stop();
+    own.forward(output, largest);
+    assert.throws(() => own.forward(output, largest), /1 MiB in all/);
+    assert.throws(() => own.forward("other", PAYMENT), /not to other/);
+    kept.push(own);
+  };
+  const worker: Worker = new Worker(CLUSTER, topic, "fraud", handle, { forwardTo: [output] });
+  await worker.run();
+  assert.deepEqual((await read(output, 1))[0].message.value, largest.value);
+  assert.throws(() => kept[0].forward(output, PAYMENT), /has ended/);
+
+  await assert.rejects(new Worker(CLUSTER, topic, "fraud", handle, { forwardTo: ["typo"] }).run(), /topic typo/);
+  const emptyBinding = Buffer.of(0, 0, 0, 0, 2, 0x22, 0);
+  const old = createHttp2Server().on("stream", (stream: ServerHttp2Stream) => {
+    stream.on("error", () => {}).respond({ "content-type": "application/grpc" });
+    stream.write(emptyBinding);
+  });
+  await once(old.listen(0, "127.0.0.1").unref(), "listening");
+  const behindIt = new Cluster(`127.0.0.1:${(old.address() as AddressInfo).port}`);
+  await assert.rejects(new Worker(behindIt, topic, "fraud", handle, { forwardTo: [output] }).run(), /too old/);
 });

@@ -21,6 +21,8 @@ import dev.braid.client.Braid;
 import dev.braid.client.NamedProducer;
 import dev.braid.gateway.grpc.v1.Batch;
 import dev.braid.gateway.grpc.v1.BraidGrpc;
+import dev.braid.gateway.grpc.v1.ConsumeRequest;
+import dev.braid.gateway.grpc.v1.ConsumeResponse;
 import dev.braid.gateway.grpc.v1.ProduceRequest;
 import dev.braid.gateway.grpc.v1.ProduceResponse;
 import dev.braid.gateway.grpc.v1.Receipt;
@@ -89,6 +91,44 @@ class GrpcIT {
     Files.writeString(next, Files.readString(authority.rules()).replaceAll("token ledger.*", ""));
     Files.move(next, authority.rules(), StandardCopyOption.ATOMIC_MOVE);
     assertThat(worker.call().end()).isEqualTo(UNAUTHENTICATED);
+  }
+
+  @Test
+  void aBadOutputFailsItsBatchAndAWorkerKeepsToItsOutputTopics() {
+    Client client = start();
+    cluster.admin.createTopic("out", 1, TopicSettings.DEFAULT);
+    client.produce("outbox").store(1, 10);
+    var join =
+        ConsumeRequest.Join.newBuilder().setTopic("pay").setGroup("fraud").addOutputTopics("out");
+    Consuming worker = client.join(join);
+    join.setBinding(worker.call().next(ConsumeResponse::hasBinding).getBinding());
+
+    long batch = worker.nextBatch().getId();
+    forward(worker, batch, 0, "out");
+    forward(worker, batch, 0, "undeclared");
+    worker.succeed(batch);
+    Batch again = worker.nextBatch();
+    assertThat(again.getDeliveries(0).getAttempt()).isEqualTo(2);
+    forward(worker, again.getId(), 0, "out");
+    worker.succeed(again.getId());
+    Consuming reader = client.join(ConsumeRequest.Join.newBuilder().setTopic("out").setGroup("g"));
+    assertThat(reader.nextBatch().getDeliveriesList())
+        .map(it -> it.getMessage().getKey())
+        .containsExactly("batch " + again.getId());
+
+    client.produce("outbox").store(2, 10);
+    forward(worker, worker.nextBatch().getId(), 1, "out");
+    assertThat(worker.call().end()).isEqualTo(INVALID_ARGUMENT);
+    cluster.admin.deleteTopic("out");
+    cluster.admin.createTopic("out", 1, TopicSettings.DEFAULT);
+    assertThat(client.join(join).call().end()).isEqualTo(NOT_FOUND);
+  }
+
+  private static void forward(Consuming worker, long batch, int input, String topic) {
+    var output = ConsumeRequest.Output.newBuilder().setInput(input).setTopic(topic);
+    output.getMessageBuilder().setKey("batch " + batch);
+    var outputs = ConsumeRequest.Outputs.newBuilder().setBatchId(batch).addOutputs(output);
+    worker.call().send(Consuming.request().setOutputs(outputs).build());
   }
 
   @Test

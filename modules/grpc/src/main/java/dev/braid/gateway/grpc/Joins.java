@@ -5,12 +5,15 @@ import static dev.braid.gateway.grpc.ServerStream.require;
 
 import dev.braid.client.WorkerOptions;
 import dev.braid.client.core.worker.HandlerLimits;
+import dev.braid.client.core.worker.OutputTopics;
 import dev.braid.client.core.worker.WorkerCore;
 import dev.braid.gateway.grpc.v1.Binding;
 import dev.braid.gateway.grpc.v1.ConsumeRequest;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Partitioning;
 import dev.braid.protocol.port.Clock;
+import java.util.List;
+import java.util.Set;
 
 /** Checks what a worker asks for, and fills in the defaults. */
 final class Joins {
@@ -29,7 +32,14 @@ final class Joins {
         name(join.getTopic(), "topic", 1),
         name(join.getGroup(), "group", 1),
         new GroupSettings(join.getStartMillis(), !join.getRelaxed()),
-        limitsOf(join));
+        limitsOf(join),
+        outputsOf(join));
+  }
+
+  private static OutputTopics outputsOf(ConsumeRequest.Join join) {
+    List<String> names = join.getOutputTopicsList();
+    require(Set.copyOf(names).size() == names.size(), "output_topics must all be different");
+    return new OutputTopics(names.stream().map(it -> name(it, "an output topic", 1)).toList());
   }
 
   static WorkerCore.Joined joinedBy(Binding binding) {
