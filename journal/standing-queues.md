@@ -56,6 +56,20 @@ Trusting slow commits has [starved a sale before](bugs/paced-below-its-rate.md).
 
 So we did not take the lower threshold of the last real run.
 
+## The first limit of a few producers
+`OversizedSaleTest` with six producers gave other keys 74 ms. Each period's medians and limit showed why. The ramp passed what the brokers could take, and the log set a limit 25% *above* the 2,050 a second that each producer sent.
+That is meant to make thin producers batch, and these batched already. The log was found full 170 ms later, and its first cut only took the headroom back. The second had to wait 200 ms more, and the queue grew throughout.
+We did not find which commit took that seed from 52 ms to 74. The fault is older, and how much it costs depends on when the ramp crosses.
+
+| other keys' worst second, ms, on seeds 1 to 6 | | the sale's least rate |
+| --- | --- | ---: |
+| before | 74, 43, 60, 42, 42, 40 | 32,700 |
+| the first cut is from what was being sent | 62, 42, 56, 40, 40, 51 | 32,300 |
+| **no headroom for producers that send 400 a second** | 36, 42, 40, 37, 39, 43 | 34,600 |
+| both | 35, 42, 40, 37, 39, 44 | 34,400 |
+
+The rule that was kept also asks that commits be prompt, so that a slow disk takes no headroom away. Seeds 1 and 3 were run again with that, and gave the same figures.
+
 ## What failed, and wrong guesses
 - **A limit that always ends as soon as the delay has.** A sale that needs batches then fills the broker within 100 ms. Other keys had 84 to 92 ms in `OversizedSaleTest`. So only a load that has fitted is let go quickly.
 - **Waiting for each lengthening to take effect** halved the hot key's wait in `sale-that-needs-batches`. But a rising limit renewed the wait, and other keys had 65 ms in `sale-of-twice-the-cluster`.

@@ -1470,3 +1470,7 @@ Many tests fill disks with values of zeros, or find a message in a file's bytes.
 ## Kafka's groups
 
 - `ConsumerPortIT.whatCannotWorkIsReported` no longer expects `subscribe` to be refused, since it now works. `GroupsIT` has what a member is still refused. `ConsumersUnderFaultsIT`'s sale moved into `Sale`, with the same messages and pace, and `judge_readers.py` can be imported. `HangUpTest`, `AccessIT` and `PartitionOffsetsTest` follow changed signatures. `BrokersIT`'s mapped ports and `ConsumerPortIT`'s late commit each gained an assertion.
+
+## A few producers' first limit
+
+- `OversizedSaleTest`'s case of six producers has lost its mark, since [its cause is fixed](standing-queues.md#the-first-limit-of-a-few-producers). Its load, seed and assertions are unchanged. A new case, with a ramp of half a second, now carries the mark of that open bug.

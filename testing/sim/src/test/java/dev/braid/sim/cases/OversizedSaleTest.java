@@ -38,10 +38,6 @@ class OversizedSaleTest {
   /** The brokers have room for about 35,000 a second of it. */
   @ParameterizedTest(name = "{0} producers")
   @ValueSource(ints = {6, 100})
-  @KnownBug(
-      value = "sealed-backlog",
-      failure = "other keys. Expecting actual: [5-7]\\d\\.\\d+ to be less than: 50",
-      cases = "6")
   void itWaitsInItsProducersAndOtherKeysDoNot(int producers) {
     start(producers);
     shop.cluster.nodes().forEach(it -> it.machine().limitCpu(15_000));
@@ -61,6 +57,22 @@ class OversizedSaleTest {
         .isGreaterThan(0.9 * atThePeak.getMax())
         .isGreaterThan(30_000);
     assertThat(sale.deliveriesTo(ledger).lastSecond().p99()).isLessThan(Shop.QUIET_MILLIS);
+    assertThatOthersWereQuiet();
+  }
+
+  @Test
+  @KnownBug(
+      value = "sealed-backlog",
+      failure = "other keys. Expecting actual: ([5-9]|1[0-5])\\d\\.\\d+ to be less than: 50")
+  void norDoTheyIfItComesInHalfASecond() {
+    start(100);
+    shop.cluster.nodes().forEach(it -> it.machine().limitCpu(15_000));
+    sale.rampTo(70_000, 0.5);
+    shop.run(0.5);
+    sale.stop();
+    shop.run(2);
+    shop.close();
+
     assertThatOthersWereQuiet();
   }
 
