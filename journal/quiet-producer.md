@@ -30,7 +30,7 @@ The *after* rows also ran a surge's work last, unless they say otherwise.
 
 ### The gate
 
-The trial's `rig.py oneloop+heavy sale=240000`, with [its patch ported](trials/quiet-producer/trial-node.patch). Brokers had a core each, and the clients' eight were 85 to 89% busy.
+The trial's `rig.py oneloop+heavy sale=240000`, with [its patch](trials/quiet-producer/trial-node.patch), since ported again. Brokers had a core each, and the clients' eight were 85 to 89% busy.
 
 | | other keys' worst second, ms | their usual second | generators' longest pauses, ms | sale, thousands a second |
 | --- | ---: | ---: | --- | ---: |
@@ -91,7 +91,7 @@ A quarter of `steady`, on three cores that it filled, had a median delivery of 2
 
 ## What is left
 
-- An application's futures and callbacks make the pause. A way to send with no future, and a benchmark that keeps its own state flat, would show what is left without them.
+- An application's futures and callbacks make the pause. [A listener](send-listener.md) has since removed them.
 - Each producer judges by its own sends. At Tallyway's size a sale adds 12 a second to each, which is no surge there, so a node must class for itself.
 - A producer that starts during a sale takes it for usual after 3 s.
 - A surge shares the thread and the sockets with other keys. Putting it last there needs a budget that counts its writes and reads, and batches that stay as large as in long turns.

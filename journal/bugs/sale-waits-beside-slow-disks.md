@@ -19,7 +19,7 @@ That comes about once a second, so the delay is never taken for the usual one. T
 
 ## Fix
 
-Turns in place of a rate never look at commits, and the large sale's longest write was then 0.16 s. They are only a patch.
+[Turns in place of a rate](../surge-turns.md) never look at commits, and the large sale's longest write was then 0.16 s. They are only a patch.
 
 ## Test
 

@@ -9,7 +9,7 @@
 Short of CPU, a sale's writes wait 3 to 19 s, and other keys up to 17 s. On 18 cores that is a regression from 6f46935 (3.4 to 6.2 s, against 0.6 to 2.9). In simulation, a seal releases every producer's backlog at once.
 
 `OversizedSaleTest` shows it for other keys too: on a5a6928b their p99 was 52 to 116 ms on seven seeds of ten. On seeds 1 to 6 it was 50 to 203 ms on all at ca96e622. With [the producer's classes](../quiet-producer.md) and the rest of 0521d43a it was 74 and 60 ms on two, and under 50 on four.
-Those two are [fixed](../standing-queues.md#the-first-limit-of-a-few-producers). But a sale that reaches twice the cluster in half a second still gives other keys 82 to 128 ms, since pacing takes longer than that to begin.
+Those two are [fixed](../standing-queues.md#the-first-limit-of-a-few-producers). But a sale that reaches twice the cluster in half a second still gives other keys 82 to 128 ms, since pacing takes longer than that to begin. [A patch](../surge-turns.md) has 28.
 
 ## Cause
 
