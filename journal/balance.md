@@ -64,7 +64,7 @@ With `LoadShedder` and the hand-over of a slow machine both off, these runs were
 
 ## What is left
 - The price and the thresholds come from the model. A real loop does more in each turn as it fills, so it may read high on a node that has room.
-- Only a node's main loop is measured, and not the threads that work its sockets.
+- These runs measured only a node's main loop. Its fronts and its logs' threads [now count too](log-threads.md), which no large run has tried.
 - Hand-overs still follow noise on a starved host. They could ask for a gain in the longer average too.
 - A lost node's relaying is not added to the survivors' estimates, so they seem to have room for a second.
 - A new controller forgets which nodes have given work away.

@@ -78,7 +78,6 @@ The loop there ran for 36% of the time and waited for up to 50%. A burst over ha
 ## What is left
 
 - A node that shares full cores with other processes should keep its sockets, and may not. Giving them back whenever the loop waits for a core would also do so when a host steals time, where fronts may help.
-- A node reports how full its own loop is, and not its fronts. With one front, that may fill first.
 - Sockets are dealt by count. A few very busy ones may share a front, and its large writes delay its other sockets. Writing is charged to no principal, as before.
 - A front's own code first runs when the node is first loaded. The rehearsal has no real sockets.
 - The simulator has no fronts. `FrontsTest` moves sockets to and fro in mid-frame, and the real-process tests were run once on [a build that moves them all the time](trials/fronts/always-moving.patch).

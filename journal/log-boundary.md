@@ -68,7 +68,9 @@ Nothing was timed.
 - **An interface of the metadata's readers.** It would list 40 methods again. A rule in `DependenciesTest` forbids the few that write.
 - **Heartbeats from the last summary.** A slow loop would then not delay them. But the controller compares a log's news with the version beside it, so the two must be of one moment.
 
-## What threads still need
+## What threads still needed
+
+[Threads for logs](log-threads.md) has since met these, but for `CatalogGate`, and for moving a log to another loop.
 
 - A `LogHost` for each: a loop, a `Disk` that calls back on it, and two queues. The queues need a limit, which must hold clients back and lose no order.
 - A `Client` that another thread may use. `LateLoop`, in the simulator, shows what it must do. Its `isWritable` should count the replies that are still queued.

@@ -50,8 +50,9 @@ public final class SideLoop implements Loop {
 
   private volatile boolean isStopped;
 
-  /** Its time in turns; and apart, its wait for a core too. Whichever thread has it adds to it. */
-  private volatile long busyNanos;
+  // Whichever thread has it adds to these: its time in turns, and between being woken and running.
+  private volatile long workedNanos;
+  private volatile long wakingNanos;
 
   // Those of whichever thread has it.
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
@@ -133,7 +134,11 @@ public final class SideLoop implements Loop {
 
   @Override
   public long busyNanos() {
-    return busyNanos;
+    return workedNanos + wakingNanos;
+  }
+
+  long workedNanos() {
+    return workedNanos;
   }
 
   @Override
@@ -151,7 +156,7 @@ public final class SideLoop implements Loop {
   private long end(long began) {
     long now = NettyLoop.runningNanos();
     runner = null;
-    busyNanos += now - began;
+    workedNanos += now - began;
     return now;
   }
 
@@ -241,27 +246,27 @@ public final class SideLoop implements Loop {
 
   /** Its own thread's whole life. */
   private void workApart() {
-    long began = NettyLoop.runningNanos();
     while (!isStopped && !isGoingHome) {
-      begin();
+      long began = begin();
       runBatch();
       runTasksAndTimers();
-      began = sleep(end(began));
+      sleep(end(began));
     }
     toNode.add(this::arriveHome);
     toNode.post();
   }
 
-  /** Returns when it next had work, which is sooner than it woke if it then had no core. */
-  private long sleep(long now) {
+  /** It may have had work long before it wakes, if it then had no core. */
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  private void sleep(long now) {
     long dueAt = nextDueAt();
     if (isGoingHome || dueAt <= now || !tasks.isEmpty() || !posted.isEmpty()) {
-      return now;
+      return;
     }
     LockSupport.parkNanos(dueAt - now);
     Batch first = posted.peek();
     long wantedAt = Math.min(dueAt, first == null ? NEVER : first.postedAt);
-    return Math.max(now, Math.min(wantedAt, NettyLoop.runningNanos()));
+    wakingNanos += Math.max(0, NettyLoop.runningNanos() - Math.max(now, wantedAt));
   }
 
   // The rest runs on the node's loop, and never within one of this loop's tasks.

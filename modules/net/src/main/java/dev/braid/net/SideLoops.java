@@ -13,9 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which of a node's {@link SideLoop}s have threads. While the node's thread uses over half
- * a core, the busiest at home goes apart. One comes back once that thread could well do its work
- * too. It runs on the node's loop. See journal/log-threads.md.
+ * Decides which of a node's {@link SideLoop}s have threads: those with much to do, while the node's
+ * own is loaded. It runs on the node's loop. See journal/log-threads.md.
  */
 public final class SideLoops {
   /** Where the loops run. Only tests want any but the first. */
@@ -35,11 +34,17 @@ public final class SideLoops {
   /** And over so many, so that a lull brings nothing back. */
   private static final int SURVEYS_TO_RETURN = 20;
 
-  /** A loop with less than this share of a core would spend more on waking than it saves. */
-  private static final double LEAST_LOAD = 0.1;
+  /**
+   * A loop that takes so much of a core is worth a thread, once the node's is loaded. A node with
+   * little traffic may be loaded too, by its wake-ups, and another thread would only add to those.
+   */
+  private static final Worth LARGE = new Worth(0.3, Pace.LOADED_FROM);
 
-  /** A loop and the node's together must take less than this of a core, for it to come back. */
-  private static final double RETURN_LOAD = 0.4;
+  /** A smaller one is, once the node's thread is nearly full. */
+  private static final Worth SMALL = new Worth(0.1, 0.8);
+
+  /** A loop that is apart stays, while it would be worth a thread with this much more load. */
+  private static final double STAYING_FACTOR = 1.25;
 
   /**
    * While a loop is so far behind, no client is read. So its queue is short, and what waits does so
@@ -75,7 +80,13 @@ public final class SideLoops {
       double share = (double) (now - sampled) / elapsedNanos;
       sampled = now;
       lately += (share - lately) / SURVEYS_TO_LEAVE;
-      usually = Math.max(lately, usually + (share - usually) / SURVEYS_TO_RETURN);
+      usually += (share - usually) / SURVEYS_TO_RETURN;
+    }
+  }
+
+  private record Worth(double leastLoad, double leastNodesLoad) {
+    boolean isMetBy(double load, double nodesLoad) {
+      return load > leastLoad && nodesLoad > leastNodesLoad;
     }
   }
 
@@ -100,7 +111,7 @@ public final class SideLoops {
   /** It is at home, until the node's next turn at least. */
   public SideLoop add() {
     SideLoop loop = new SideLoop("braid-log-" + (sides.size() + 1), node, onFailure);
-    sides.add(new Side(loop, new Load(loop::busyNanos)));
+    sides.add(new Side(loop, new Load(loop::workedNanos)));
     return loop;
   }
 
@@ -169,12 +180,20 @@ public final class SideLoops {
   }
 
   private void placeByLoad() {
-    if (nodesLoad.lately > Pace.LOADED_FROM) {
-      busiest(it -> !it.loop.isApart() && it.load.lately > LEAST_LOAD).ifPresent(this::sendApart);
-    } else {
-      busiest(it -> it.loop.isStaying() && nodesLoad.usually + it.load.usually < RETURN_LOAD)
-          .ifPresent(this::recall);
-    }
+    busiest(it -> !it.loop.isApart() && isWorthAThread(it.load.lately, nodesLoad.lately))
+        .ifPresent(this::sendApart);
+    busiest(it -> it.loop.isStaying() && !mayStay(it.load.usually, nodesLoad.usually))
+        .ifPresent(this::recall);
+  }
+
+  /** The node's load is without the loop's. */
+  static boolean mayStay(double load, double nodesLoad) {
+    return isWorthAThread(STAYING_FACTOR * load, STAYING_FACTOR * (nodesLoad + load));
+  }
+
+  /** The node's load is with the loop's. */
+  static boolean isWorthAThread(double load, double nodesLoad) {
+    return LARGE.isMetBy(load, nodesLoad) || SMALL.isMetBy(load, nodesLoad);
   }
 
   private Optional<Side> busiest(Predicate<Side> among) {
@@ -185,12 +204,15 @@ public final class SideLoops {
   private void sendApart(Side side) {
     LOG.debug("a loop with {} of the node's {} goes apart", side.load.lately, nodesLoad.lately);
     nodesLoad.lately -= side.load.lately;
+    nodesLoad.usually = nodesLoad.lately;
+    side.load.usually = side.load.lately;
     side.loop.sendApart();
   }
 
   private void recall(Side side) {
     LOG.debug("a loop with {} comes back to the node's {}", side.load.usually, nodesLoad.usually);
     nodesLoad.usually += side.load.usually;
+    side.load.lately = side.load.usually;
     side.loop.recall();
   }
 

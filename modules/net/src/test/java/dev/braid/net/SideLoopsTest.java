@@ -72,6 +72,16 @@ class SideLoopsTest {
     await(() -> !side.isApart());
   }
 
+  /** Its wake-ups take half a core, and a thread for its log cost a sixth more CPU. */
+  @Test
+  void aNodeWithLittleTrafficKeepsItsLoops() {
+    assertThat(SideLoops.isWorthAThread(0.16, 0.55)).isFalse();
+    assertThat(SideLoops.mayStay(0.16, 0.4)).isFalse();
+    assertThat(SideLoops.isWorthAThread(0.16, 0.9)).isTrue();
+    assertThat(SideLoops.isWorthAThread(0.33, 0.55)).isTrue();
+    assertThat(SideLoops.mayStay(0.3, 0.25)).isTrue();
+  }
+
   /** The lists are plain, so a loop that ran on two threads at once would also spoil them. */
   @Test
   void messagesTasksAndTimersKeepTheirOrderWhileItMovesToAndFro() {
