@@ -59,15 +59,17 @@ So it gained about a seventh once, and **lost twice where cores were short.** We
 | rule | result |
 | --- | --- |
 | Always, as in the prototype | Not built, for its 4 ms and 16% |
-| Whenever the node's thread uses half a core, and the loop 0.1 | Built first. Half of `steady` took 130, 135 and 109 s of CPU a million, against 110, 117 and 105, and its median was 2 ms later |
-| **The loop must take 0.3, or the node's thread 0.8** | Kept. No loop left in two runs at 10,000 a second, on three full cores |
+| Whenever the node's thread uses half a core, and the loop 0.1 | Built first. Half of `steady` took 130, 135 and 109 s of CPU a million, against 110, 117 and 105, and its median was 2 ms later. One run's worst second was 138 ms, against 35. We infer that its logs went apart |
+| **The loop must take 0.3, or the node's thread 0.8** | Kept. No loop left in four runs, at a third and at half of `steady`. The latter took 172 and 157 s against 136 and 145, with 1 to 6% stolen, and each side missed its 50 ms once |
 
 **The wrong guess** was that a node's load shows its traffic. Most of it is wake-ups until the node is nearly full: a leader's log takes 0.16 of a core at 10,000 messages a second, and 0.3 at 30,000.
-At home the loops cost nothing that one pair of runs could tell: 120.6 µs a message against 119.3, at 8,000 a second.
+At home the loops cost the nodes' threads nothing that the rig could tell. At 8,000 a second they took 121, 118 and 114 µs a message, against 119, 121 and 115 with no such loops.
+**But all five pairs of half of `steady` took more CPU with them,** and those short runs count the compiler. So "no dearer" is not shown there, and needs an idle machine.
 
 ## What is left
 
-- `dense-sale`, and `bulk` at a million, have not been run at full size.
+- `dense-sale` and `bulk` at a million have not been run, nor has a failover been timed.
+- One cold run of `bulk` on eight cores collapsed **with no such loops:** it saved about 20,000 a second at first, and 7.4 of 10 million sends failed. The brokers were nearly idle, and said that requests waited in their relays. We did not trace it.
 - Nothing brings a loop back because the machine has no core for it.
 - The node's thread still checks every record, encodes every reply, and works its peers' sockets. It has about half of a busy leader's work. For thin messages the fronts cost as much as all the loops together.
 - While a log is behind, the clients of the node's other logs wait too. Principals then share the node's time, and not that log's.
