@@ -24,6 +24,9 @@ Other keys' worst second in ms, as mean / worst of seeds 1 to 6. Each worker tak
 | 8 workers; a large key, and six sales of 1.5 | 557 / 1,313 | 51 / 72 | 25 / 36 |
 | 4 workers, 70% busy; no sale | 15 / 18, no seal | the same | 13 / 20, no seal |
 
+With every change, on seeds 101 to 106, nine of those loads had 40 ms at most. The six small sales had 52 / **103**, which is [an open bug](bugs/small-sales-rise-together.md).
+The load of `besideALargeKeyThatStaysSplit` had 17 / 32 on seeds 1 to 30, where its rise had 26 / 68 before. `short-bursts` made as many needless seals as before, and `skew` and the four stalls made none.
+
 **The allowance.** The virtual queue drains at what other keys leave of the worker, so it is about as long as the real one. A key may still take twice its usual rate, or a busy group would split its large keys for nothing.
 
 **Arrival order.** The worker served its shortest queue first. That is best for the mean, and worst for the tail: on a worker that was briefly full, the flooded slice got nothing, and its children waited for it.

@@ -14,7 +14,7 @@ A lane was split only for a group with a spare worker to read the children. But 
 
 ## Fix
 
-A flood leaves its lane for any group that keeps up. One that has a backlog already gets a slice of its own. See [a busy ledger](../busy-ledgers.md).
+A flood leaves its lane for any group that keeps up. One that has a backlog already gets a slice of its own. See [a busy ledger](../busy-ledgers.md), and [what is left](small-sales-rise-together.md).
 
 ## Cost
 

@@ -2,6 +2,7 @@ package dev.braid.sim.scorecard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.sim.scorecard.Load.Cluster;
 import dev.braid.sim.scorecard.Load.Handler;
 import dev.braid.sim.scorecard.Load.Sale;
@@ -63,11 +64,25 @@ class FullLedgerTest {
 
   @Test
   void whenNoOneOfManySalesWouldFillAWorker() {
+    waitsByItself(smallSales());
+  }
+
+  @Test
+  @KnownBug(
+      value = "small-sales-rise-together",
+      failure = "actual: ([5-9]|1\\d)\\d\\.\\d+ to be less than: 50",
+      sometimes = true)
+  void andSoOnSeedsWhereOneOfThoseIsNoticedLate() {
+    waitsByItself(World.scripted(102), smallSales());
+    waitsByItself(World.scripted(106), smallSales());
+  }
+
+  private static Load smallSales() {
     Sale[] sales =
         IntStream.range(0, 6)
             .mapToObj(lane -> Sale.of(1 + 0.3 * lane, lane % 2, 600, 3).on(lane, 0))
             .toArray(Sale[]::new);
-    waitsByItself(Load.of(Cluster.of(3, 12, 4, HANDLER), 1_500, 7, sales).skewed(0.5));
+    return Load.of(Cluster.of(3, 12, 4, HANDLER), 1_500, 7, sales).skewed(0.5);
   }
 
   @Test
