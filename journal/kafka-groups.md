@@ -34,3 +34,25 @@ The claim needs a cursor, so the first member makes the Braid group. A ledger th
 ## Clients
 
 `testing/kafka-tests/show` runs each through the faults of `GroupsUnderFaultsIT`.
+Every one got each sub-key whole and in order, at the same offsets, and both ledgers booked each payment once. Three nodes, the copiers and the clients shared three cores, at up to 2,000 messages a second.
+The classic members had sessions of 6 s and, but for Sarama's 10 s, request timeouts of 3 s. The times are until a group had caught up. Each figure is one run's.
+
+| client | a frozen member, s | a frozen coordinator, s | a killed coordinator and member, s | repeats |
+| --- | --- | --- | --- | --- |
+| CI's three together: Java 4.4.0, librdkafka 2.0.2 and its ledger | 6.6; 6.9 | 13; 13 | 8.6; 8.5 | 58; 0 |
+| Java, cooperative | 6.5 | 7.1 | 8.8 | 207 |
+| Java, KIP-848 | 46 | 5.4 | 79, in which the machine stalled and sessions began again | 0 |
+| librdkafka 2.14, KIP-848 | 46 | 3.7 | 48 | 77 |
+| Sarama 1.22.1 | 7.1; 7.3 | 21; 22 | 8.3; 10 | 1,758; 21,431 |
+| Spring 3.3.10 | 6.9; 7.3 | 4.3; 7.7 | 8.7; 9.4 | 0; 9 |
+| Connect 4.4.0, standalone | 6.6; 6.7 | 3.1; 3.2 | 8.1; 9.0 | 20,483; 4,684 |
+| Flink 2.2, restored from a checkpoint | | 4.2; 3.1 | 3.9; 7.6 | 780; 209 |
+
+Sarama's repeats look like those of members that were expelled, and read on from their own places. Connect's were not traced. It commits asynchronously, so it loses its first commit at each new coordinator to [the check for late commits](bugs/late-kafka-commit-wins.md).
+.NET, newer Go clients and distributed Connect have not been run.
+
+## Wrong guesses
+
+- That a run which passes has working commits. Sarama's were all refused, and only its count of repeats showed it.
+- That a KIP-848 client answers each revocation. A model of one says nothing of a partition that it gave up under the last coordinator, and was expelled for that. The coordinator now remembers what a member last said.
+- That only members commit to a group that members made. A tester (a model) committed to one partition as no member, and lost 44 of 100 messages in the others to retention. Such a commit now first makes every partition retain (`FirstCommits`).

@@ -56,6 +56,7 @@ final class GroupOffsets {
   private final LeaderCalls leaders;
   private final MemberRequests members;
   private final SeenGrants seen;
+  private final FirstCommits firstCommits;
 
   // Of the request in hand.
   private final Map<String, CompletableFuture<Result>> creations = new HashMap<>();
@@ -77,6 +78,7 @@ final class GroupOffsets {
     this.loop = thread.host.loop();
     this.copies = copies;
     this.leaders = leaders;
+    this.firstCommits = new FirstCommits(leaders, thread.host.random().nextLong());
     this.seen = new SeenGrants(connection);
   }
 
@@ -158,7 +160,7 @@ final class GroupOffsets {
       refuse(log, Errors.POLICY_VIOLATION, "an offset is not of this copy of " + first.topic);
       return Steps.done();
     } else if (speaker.epoch() < 0) {
-      return first.copy.group().isEmpty() ? create(log) : commit(log, Optional.empty());
+      return first.copy.group().isEmpty() ? create(log) : commitAsNoMember(log);
     }
     return members
         .permit(group, speaker, log, refused)
@@ -168,6 +170,16 @@ final class GroupOffsets {
               log.forEach(it -> it.error = Rejection.in(failure).error);
               return null;
             });
+  }
+
+  private CompletableFuture<Void> commitAsNoMember(List<Partition> log) {
+    return firstCommits
+        .retain(log.getFirst())
+        .thenCompose(
+            result ->
+                result instanceof Result.Written
+                    ? commit(log, Optional.empty())
+                    : onUncommitted(log, Optional.empty(), result));
   }
 
   private CompletableFuture<Void> commitAsMember(List<Partition> log, Group.Permit permit) {

@@ -96,6 +96,17 @@ class GroupsIT {
         .isEqualTo(GroupState.EMPTY);
   }
 
+  /** Only a partition that holds retention has a lag. */
+  @Test
+  void aCommitAfterMembersThatNeverCommittedHoldsEveryPartition() {
+    member().subscribe(List.of(topic));
+    await("every message", () -> poll() && values.size() == 60);
+    assertThat(catchThrowable(this::rewind)).isNotNull();
+    members.removeLast().close();
+    await("an empty group", () -> catchThrowable(this::rewind) == null);
+    await("the whole lag", () -> cluster.lagOf(topic + Partitioning.SUFFIX, group) == 60);
+  }
+
   private void rewind() throws Exception {
     tools.alterConsumerGroupOffsets(group, Map.of(first, new OffsetAndMetadata(0))).all().get();
   }
