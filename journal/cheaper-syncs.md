@@ -3,7 +3,7 @@
 **The problem.** The disk's threads took a third of a node's CPU in `steady`. Each sync of a growing file also writes its size and its new blocks.
 [A small C program](loop-sockets.md#what-a-sync-costs) had shown that a sync within bytes that are already written costs half as much.
 
-**Decision.** Once a segment has a megabyte, `Filler` keeps up to 256 KB written ahead of entries of 32 KB or less. It cuts that off when the segment closes.
+**Decision.** Once a segment has a megabyte, `Filler` keeps up to 256 KB written ahead of entries of 32 KB or less. It cuts that off when the segment closes. The limit has since become [a mean of 12 KB](compression.md#where-32-bytes-go).
 
 ## What it gains
 
