@@ -79,5 +79,8 @@ An age covers limits of time and of size alike. It counts as an hour at least, o
 | | read, messages a second | other keys' worst second, ms: first read; second | calm; while segments were compressed |
 | --- | ---: | --- | --- |
 | compressed | 1,027,000; 1,002,000 | 74; 21 | 21; 27 |
+| compressed, on a busier machine | 647,000; 589,000 | 49; 38 | 21; 40 |
+| fb4bf858, straight after | 400,000; 461,000 | 89; 77 | 92; 28, with nothing to compress |
 
-The bad second was the one in which the group began, and had read 21,000 messages. Later ones were at most 20 ms. The nodes' first run of that code is a guess at the cause, and was not traced. No rule of `BacklogThrottle` changed.
+A node held 400 MB, where fb4bf858's held 1,596. The aim of 50 ms was met in three reads of four, and fb4bf858 missed it even when calm, so the machine's noise is as large as the difference.
+The second of 74 ms was the one in which the group began, and had read 21,000 messages. Later ones were at most 20 ms. The nodes' first run of that code is a guess at the cause, and was not traced. No rule of `BacklogThrottle` changed.
