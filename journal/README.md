@@ -101,7 +101,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A busy ledger](busy-ledgers.md): a sale leaves its lane though no worker is spare, and a worker serves the oldest message first
 - [A producer that puts quiet keys first](quiet-producer.md), and gathers when it is busy: why packing a backlog did not end its pauses
 - [A send with no future](send-listener.md), and a benchmark that keeps its state flat: shorter pauses, and no less CPU
-- [Turns for a surge, in place of a rate](surge-turns.md): a patch that should replace pacing
+- [Turns for a surge, in place of a rate](surge-turns.md): a patch that may replace pacing
 - [Announcing a sale](announced-sales.md): the topic lists the keys, and its leaders do the seals
 - [Forwarding](forwarding.md): the input's log commits a handler's outputs with its progress
 - [Workers sample the nodes](worker-sampling.md), and what pages, progress and leases cost in packets

@@ -1,6 +1,6 @@
 # Turns for a surge, in place of a rate
 
-**Not in the product.** This is [a patch](trials/surge-turns.patch) on 07e216d4, switched on by `-Dturns=true`. It was better than [pacing](pacing.md) on most of what we measured, and should replace it.
+**Not in the product.** This is [a patch](trials/surge-turns.patch) on 07e216d4, switched on by `-Dturns=true`. It beat [pacing](pacing.md) in simulation, and in one clean run on real processes. Its crowded runs were poor.
 It waits because [the producer's gate](send-listener.md) was met in only one run of three, and because it needs [the work below](#before-it-can-land).
 
 ## The problem
@@ -53,6 +53,12 @@ The trial's `rig.py base`: three brokers with a core each, 1,000 producers on ei
 | | 3 | pacing | 84 | 89 | 52 | 220 | 6.4 | 1.9% |
 | | | turns, as in simulation | 113 | 117 | 63 | 242 | 1.3 | 3.8% |
 | | | **turns** | 53 | 72 | 40 | 239 | 1.8 | 1.0% |
+| | 5 | turns, crowded | 317 | 285 | 219 | 97 | 15.3 | 0.4% |
+| | | pacing, crowded | 173 | 189 | 127 | 115 | 10.3 | 0.1% |
+| 360,000 | 6 | turns, crowded | 420 | 438 | 326 | 116 | 18.1 | 0.2% |
+
+In the last three runs, other processes took 32 to 46% of the clients' cores, and in the first of them 43% of the brokers' too. They compare nothing fairly, but turns did not shield other keys there.
+**So the design as it stands has one clean run, and in that the sale fitted.** None on real processes shows it in a sale that does not.
 
 The six sends failed at their deadline. From the code, their key stopped taking turns while another went on, and nothing woke their outboxes. The patch now does, and no later run lost one, but no test shows it.
 
