@@ -57,7 +57,7 @@ The trial's `rig.py base`: three brokers with a core each, 1,000 producers on ei
 | | | pacing, crowded | 173 | 189 | 127 | 115 | 10.3 | 0.1% |
 | 360,000 | 6 | turns, crowded | 420 | 438 | 326 | 116 | 18.1 | 0.2% |
 
-In the last three runs, other processes took 32 to 46% of the clients' cores, and in the first of them 43% of the brokers' too. They compare nothing fairly, but turns did not shield other keys there.
+In the last three runs, other processes took about 30 to 50% of the clients' cores, and in the first of them 43% of the brokers' too. They compare nothing fairly, but turns did not shield other keys there.
 **So the design as it stands has one clean run, and in that the sale fitted.** None on real processes shows it in a sale that does not.
 
 The six sends failed at their deadline. From the code, their key stopped taking turns while another went on, and nothing woke their outboxes. The patch now does, and no later run lost one, but no test shows it.
