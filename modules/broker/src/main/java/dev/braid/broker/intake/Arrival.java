@@ -19,6 +19,9 @@ final class Arrival extends Proposals.Pending {
   boolean deferred;
   boolean isOfSpareName;
 
+  /** Whether another record may take its number first. It then vouches for no copy of itself. */
+  boolean mayConflict;
+
   /** Null unless it has joined the log's queue. */
   LaneQueue<Arrival> queue;
 

@@ -19,17 +19,22 @@ final class QueuedNumbers {
   private int ofSpareNames;
 
   void add(Arrival append) {
+    append.mayConflict = mayConflictWith(append);
     ofSpareNames += append.isOfSpareName ? 1 : 0;
     raise(append.producer, append.numbering.floor() - 1);
     raise(laneKey(append), append.counter());
-    records.incrementAndGet(recordKey(append));
+    if (!append.mayConflict) {
+      records.incrementAndGet(recordKey(append));
+    }
   }
 
   void remove(Arrival append) {
     ofSpareNames -= append.isOfSpareName ? 1 : 0;
     release(append.producer);
     release(laneKey(append));
-    records.decrementAndGet(recordKey(append));
+    if (!append.mayConflict) {
+      records.decrementAndGet(recordKey(append));
+    }
   }
 
   boolean hasSpareNames() {
