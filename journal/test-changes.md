@@ -1450,6 +1450,8 @@ Many tests fill disks with values of zeros, or find a message in a file's bytes.
 - `RepairsFillTheDiskIT` and `RetainedDataIT` send random values. `FaultsIT` compresses sooner than by default. `SeedsTest` also wants a segment that was compressed, and one that was left alone.
 - `FalseHealthIT`, the case `quota` of `small-reasons.sh`, and five scripts in `testing/repro` put compression off for an hour, since they name a plain file or fill a disk with text. `repair-during-merge.sh` prints the disks' files in place of a count that it did not judge.
 
+**Second reader:** As strict in what is judged: each change keeps a test's trigger alive, and a search for messages now sees into compressed files, with code of its own. But the scripted simulations, and the tests that put compression off, now meet only plain files, which a default cluster keeps for a minute. A missing, unopenable or cached compressed file is left to `CompressionTest`, the seeds and the check's timetable `compressed`. Four seeds in five fill their disks less than they did.
+
 ## Confirmed rows, and others
 
 - Confirmed rows: the new fault `LATE_COPIES` deals the random seeds anew. `ClonedProducerTest`'s mutant follows its method into `SendQueue`. `LoneWorkerIT` is unmarked. **Second reader:** The seeds keep every fault and judge, and gain one fault and one planted bug, so they are as strict in kind; but no old seed's run is repeated. `LATE_COPIES` is no single fault, like `LATE_REPAIR`, so promise 5 is not judged under it. The mutant is as strict: it has the same body, and wants the same failure. `LoneWorkerIT` is stricter, since 20,000 lanes must now pass.
@@ -1466,11 +1468,14 @@ Many tests fill disks with values of zeros, or find a message in a file's bytes.
 ## Health and stuck parents
 
 - `PoisonIT` and `PageTest` wanted a healthy cluster while a lane's children waited for a stuck message. Health now fails then, so they want that failure and its cause, and a healthy cluster once the wait has ended. `PoisonIT` also wants `health --node` to pass meanwhile. Both now check each message's state too.
+  **Second reader:** As strict. The old expectation is the behaviour that changed. What it guarded, that a stuck message holds up no roll, is now asserted of `health --node`. No load or limit moved.
 
 ## Kafka's groups
 
 - `ConsumerPortIT.whatCannotWorkIsReported` no longer expects `subscribe` to be refused, since it now works. `GroupsIT` has what a member is still refused. `ConsumersUnderFaultsIT`'s sale moved into `Sale`, with the same messages and pace, and `judge_readers.py` can be imported. `HangUpTest`, `AccessIT` and `PartitionOffsetsTest` follow changed signatures. `BrokersIT`'s mapped ports and `ConsumerPortIT`'s late commit each gained an assertion.
+  **Second reader:** As strict. The refusals that went are of what now works. With a burst of 1, `Sale` sends the old messages at the old pace, and the faults and the judge are unchanged.
 
 ## A few producers' first limit
 
 - `OversizedSaleTest`'s case of six producers has lost its mark, since [its cause is fixed](standing-queues.md#the-first-limit-of-a-few-producers). Its load, seed and assertions are unchanged. A new case, with a ramp of half a second, now carries the mark of that open bug.
+  **Second reader:** Stricter. The old case must now keep 50 ms, with its load and seed. The new one is a further case, and its mark accepts up to 159 ms.
