@@ -61,6 +61,34 @@ Dead letters and outputs share the calls between leaders (`LeaderCalls`), and th
 
 Three other things had to wait for outputs: a lane's retirement, the ranges that a passed lane frees, and the progress that a mirror is told.
 
+## Planted bugs
+
+Twelve were planted, one at a time, each under the simulation class that should see it. Nine were caught. These were not:
+
+| bug | what is known |
+| --- | --- |
+| A checkpoint leaves out the queues | The test's segments closed before its outputs were committed. [A stricter test](trials/forwarding/checkpoint-test.patch) passes, and catches it, but is not applied yet |
+| A call between logs is one frame, however long | `ForwardingIT` found this bug, but `aBacklogOfTinyOnesGoesThrough` passes with it |
+| A new term's outputs do not wait for the last term's | `ForwardingFaultsTest` misses it. It needs a new leader that has a queue, and takes more outputs |
+
+## Speed
+
+[`Speed.java`](trials/forwarding/Speed.java), at 866ff4fd. Three nodes and the client shared three cores and one disk of a busy VM, with about 1% of its CPU stolen. One batch worker read inputs of 100 bytes and uneven keys.
+The two ways ran in turn, and each run is listed. No output was repeated or out of order.
+
+| | `forward` | a producer in the handler, which waits for its receipts |
+| --- | --- | --- |
+| a backlog with outputs of 100 bytes, thousands a second | 37, 65, 57 | 31, 40, 37 |
+| the same with outputs of 64 KiB, MB a second | 35, 42, 52 | 70, 63, 64 |
+| at 2,000 a second, from a send to its output's delivery: p50 in ms | 37, 37 | 21, 23 |
+| the same: p99 in ms | 124, 84 | 49, 50 |
+
+The third pair of latencies was cut off. These runs are short, and each client starts cold.
+
+Our reading, which was not traced: small outputs gain because the handler does not wait for a commit. Large ones lose because each is written twice, and an output takes three commits in place of two. **The p99 misses promise 6's 50 ms here,** though that is for one hop, and this is two.
+
+Not measured: a full-size sale, how near the limits of the disk this is, and what a slow call costs its overtakers. `ForwardingTest` shows only that they wait for it.
+
 ## Wrong guesses
 
 - The design missed that a report of a failure counts as progress up to its message. It now waits behind the outputs before it.
