@@ -14,7 +14,6 @@ All three were found by reading, and then shown by a script. No run under faults
 
 ## What held
 
-The timetable `compressed` and the forwarding script are in [a patch](trials/check-since-fb4bf858/compressed-and-forwarding.patch), which is ready to apply.
 
 "Moving" is [a build whose sockets move between threads all the time](trials/fronts/always-moving.patch). "Restless" is `-Dbraid.logs=restless`, which does the same to logs. A timetable is one of [the check's](../testing/check/README.md), and is judged by all its rules of safety (B6 to B13, D2 to D4, and others).
 

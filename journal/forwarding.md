@@ -67,7 +67,7 @@ Twelve were planted, one at a time, each under the simulation class that should 
 
 | bug | what is known |
 | --- | --- |
-| A checkpoint leaves out the queues | The test's segments closed before its outputs were committed. [A stricter test](trials/forwarding/checkpoint-test.patch) passes, and catches it, but is not applied yet |
+| A checkpoint leaves out the queues | The test's segments closed before its outputs were committed. `StuckOutputsTest` is now stricter, and catches it |
 | A call between logs is one frame, however long | `ForwardingIT` found this bug, but `aBacklogOfTinyOnesGoesThrough` passes with it |
 | A new term's outputs do not wait for the last term's | `ForwardingFaultsTest` misses it. It needs a new leader that has a queue, and takes more outputs |
 

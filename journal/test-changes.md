@@ -1434,6 +1434,7 @@ No second reader has seen these:
 
 - `SafeDefaultsIT.theLastMessageOfASlicedLaneIsNotDeleted` waited for a lag of zero, and then asserted that the lane was still in slices. They rejoin at about that moment, and once did so first. It now sends its backlog again until one view shows both. The last message, the deletion and the verdict are unchanged. **Second reader:** As strict. Only the set-up is repeated, and a lag that never ends still fails. As before, the slices may rejoin between that view and the last message, so a pass does not always show the sliced case.
 - `OldFoldersIT` once failed when the release of its parked sub-key had an unknown outcome, which a lane's new leader gives for an old one's ticket. The change of leader was inferred, and not traced. It now repeats the release after that one answer, as an operator would. It must still get each parked message once, in order. **Second reader:** As strict on what is delivered. It no longer fails on `EXPIRED`, which the guarantees allow; any other error still fails it, and a release that never succeeds fails the read that follows.
+- `OldFoldersIT` once got none of its 12 parked messages. We infer that it asked for reports while the lane's lead was changing hands, and so released nothing. It now asks until every open lane has reported. What it must then read is unchanged. It has had no second reader.
 
 ## One hot order
 

@@ -1,10 +1,14 @@
-"""A second thing goes wrong while a replica is being copied."""
+"""A second thing goes wrong while a replica is being copied, or its segments are compressed."""
+from pathlib import Path
 from time import sleep
 from typing import Any
 
+import record
 from hardware import within
+from judge import Judge
 
 from timetables import timetable
+from timetables.export import judge_export
 
 
 @timetable(nodes=3, settings={"segment-bytes": "1MiB", "cache-bytes": "64KiB", "copy-bytes-per-second": "2MiB"})
@@ -105,3 +109,58 @@ def returns(s: Any) -> None:
                 s.restore()
                 s.heals()
             s.command(f"topic create after-{way.__name__} --lanes 1")
+
+
+@timetable(nodes=3, settings={"segment-bytes": "256KiB", "cache-bytes": "64KiB", "compress-after-millis": 100})
+def compressed(s: Any) -> None:
+    """Segments are compressed and rewritten all the time, while nodes lose power, are damaged and are wiped. Their folders are exported."""
+    s.command("topic create brief --lanes 6 --retention 1s")
+    s.work("brief", "ledger", "batch")
+    s.owe("brief", "ledger")
+    s.produce("brief", "wordy", 60)
+    s.produce("pay", "wordy", 60)
+
+    def compressed_files(node: int) -> set[str]:
+        return {it.name for it in s.data(node).glob("log-*/*zstd*")}
+
+    if not within(30, lambda: compressed_files(1)):
+        raise RuntimeError("nothing is compressed")
+    for node in 1, 2:
+        with s.fault(f"node {node} loses its power as a compressed file appears", node):
+            before = compressed_files(node)
+            within(10, lambda node=node, before=before: compressed_files(node) - before, 0.002)
+            s.power_off(node)
+    for node, files, how in (3, "*zstd*.log", "overwrite"), (1, "*zstd*.index", "overwrite"), (2, "*zstd*.log", "cut"):
+        with s.fault(f"{how} {files} under node {node}, which runs" + (", as a new group reads" if node == 3 else "")):
+            s.damage(node, files, how)
+            if node == 3:
+                s.reread("early")
+            sleep(8)  # A pass of the scrubber, after which no two copies are damaged at once.
+    for node in 1, 2, 3:
+        with s.fault(f"node {node} is wiped" + (", and loses its power as it refills" if node == 2 else ""), node):
+            s.kill(node)
+            s.wipe(node)
+            if node == 2:
+                s.start(node)
+                await_copy(s, node)
+                s.power_off(node)
+    with s.fault("every node loses its power, and its folder is copied"), s.outage():
+        s.power_off(1, 2, 3)
+        for node in s.nodes:
+            s.copy_disk(node)
+        stopped = s.now()
+        s.restore()
+        s.heals()
+    sleep(10)  # The groups then have each message, and so the record has its lane and offset.
+    s.end_sales()
+    with s.without_clients():
+        messages = {number: it for number, it in Judge(record.read("/run/record")).messages.items() if it.send.topic == "pay"}
+        status = judge_export(s, [1, 2, 3], messages, stopped)
+        s.fact("O17", status == 0, f"an export of every folder ends with {status}")
+        for segment in sorted(Path("/run/copy1").glob("log-*/*zstd*.log"))[::5]:
+            with segment.open("r+b") as file:
+                file.seek(segment.stat().st_size // 2)
+                file.write(b"damage")
+        judge_export(s, [1], messages, stopped)
+        status = judge_export(s, [1, 2, 3], messages, stopped)
+        s.fact("O17", status == 0, f"with one damaged folder, an export of all ends with {status}")

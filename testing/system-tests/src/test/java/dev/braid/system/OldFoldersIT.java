@@ -135,16 +135,27 @@ class OldFoldersIT {
   }
 
   private void releaseParked() {
-    for (NodeReport report : cluster.admin.inspect(cluster.admin.cluster())) {
-      for (NodeReport.OfLane lane : report.lanes()) {
-        if (lane.sealed()) {
-          continue;
-        }
-        for (NodeReport.OfCursor cursor : lane.cursors()) {
-          cursor.parked().forEach(it -> Wait.untilNot(false, () -> release(lane, cursor, it.id())));
-        }
+    for (NodeReport.OfLane lane : Wait.untilNot(List.of(), this::allOpenLanes)) {
+      for (NodeReport.OfCursor cursor : lane.cursors()) {
+        cursor.parked().forEach(it -> Wait.untilNot(false, () -> release(lane, cursor, it.id())));
       }
     }
+  }
+
+  /** Empty unless each has one report. While its lead changes hands, a lane may have none. */
+  private List<NodeReport.OfLane> allOpenLanes() {
+    var view = cluster.admin.cluster();
+    List<NodeReport.OfLane> reported =
+        cluster.admin.inspect(view).stream()
+            .flatMap(it -> it.lanes().stream())
+            .filter(it -> !it.sealed())
+            .toList();
+    List<Long> ids = reported.stream().map(NodeReport.OfLane::lane).toList();
+    boolean isWhole =
+        view.topics().stream()
+            .flatMap(topic -> view.openLanes(topic.id()).stream())
+            .allMatch(lane -> Collections.frequency(ids, lane.id()) == 1);
+    return isWhole ? reported : List.of();
   }
 
   /** False if the outcome is unknown: the lead goes home some seconds after the nodes start. */

@@ -55,8 +55,10 @@ class StuckOutputsTest {
   @Test
   void theyOutliveTheirWorkersAndALossOfPowerOnEveryNode() {
     block(GroupSettings.DEFAULT);
-    shop.everyone().ofBytes(4_000).burst(300); // Segments close, so checkpoints hold the queue.
-    shop.run(3);
+    for (int i = 0; i < 3; i++) { // Segments close behind the outputs, so checkpoints hold those.
+      shop.everyone().ofBytes(4_000).burst(300);
+      shop.run(3);
+    }
     int calls = fraud.calls();
     fraud.workers.forEach(SimWorker::crash);
     shop.cluster.nodes().forEach(it -> it.machine().losePower());
