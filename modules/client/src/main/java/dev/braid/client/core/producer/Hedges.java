@@ -18,6 +18,13 @@ import java.util.function.Consumer;
 final class Hedges {
   private static final long RELAY_PATIENCE_NANOS = 12 * Clock.MILLISECOND;
   private static final long SLOW_RELAY_NANOS = 600 * Clock.MILLISECOND;
+
+  /**
+   * A relay that says nothing at all for so long is asked once beyond the budget, which slow relays
+   * may have used up. A busy one seldom is, since it is still answering earlier sends.
+   */
+  private static final long MUTE_RELAY_NANOS = 2 * SLOW_RELAY_NANOS;
+
   private static final long RESEND_NANOS = 2 * Clock.SECOND;
   private static final int MAX_DOUBLINGS = 6;
 
@@ -163,7 +170,9 @@ final class Hedges {
   private void askRelay(Outbox outbox, long now) {
     boolean first = outbox.hedges == 0 && outbox.vouchedAt <= outbox.progressAt;
     ProducerBudget.Tokens tokens = budget.of(outbox);
-    if ((first ? tokens.firstDoubts : tokens.laterDoubts).take(now)) {
+    if ((first ? tokens.firstDoubts : tokens.laterDoubts).take(now)
+        || (now - outbox.progressAt >= MUTE_RELAY_NANOS
+            && outbox.link.takeSilence(MUTE_RELAY_NANOS))) {
       outbox.questions++;
       outbox.doubtedAt = now;
       outbox.link.send(new Request.Reach(outbox.node));
