@@ -14,7 +14,9 @@ public record Standing(boolean willing, boolean hasRoom, Reach reach) {
   /** How promptly its node answers, beside the others. The best comes first. */
   public enum Reach {
     CLEAR,
-    /** It gave way lately. It is given the lead only by a leader that is poor, or must go. */
+    /**
+     * It gave way lately. It is given the lead only by a leader that is poor or full, or must go.
+     */
     ON_PROBATION,
     /** It is given the lead only by a leader that must go, and has no better choice. */
     DOUBTFUL,

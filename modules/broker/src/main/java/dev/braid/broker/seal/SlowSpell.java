@@ -28,7 +28,8 @@ final class SlowSpell {
     boolean usualLoad = others.isUsualLoad(load);
     beganAt = now > endsAt ? now : beganAt;
     endsAt = now + RESPITE_NANOS;
-    machine = usualLoad && now - beganAt >= NEWS_NANOS;
+    // A node with room may be waiting for the very follower that it would give way to.
+    machine = usualLoad && !others.room().isToSpareAt(log) && now - beganAt >= NEWS_NANOS;
     return (usualLoad || others.room().isToSpareAt(log) || others.isUsualDelay(delayMillis / 2))
         && now - beganAt < NEWS_NANOS + HAND_OVER_NANOS;
   }

@@ -180,7 +180,8 @@ final class LeadershipTransfer {
     } else if (dealtTo != Ids.NO_NODE) {
       return anyone
           .filter(peer -> peer.node() == dealtTo && dealtTo != context.self().node())
-          .filter(this::isInGoodStanding);
+          .filter(peer -> raft.follower(peer).standing().fit())
+          .filter(peer -> raft.follower(peer).standing().reach().seemsWell());
     }
     return wanted.stream()
         .limit(1)

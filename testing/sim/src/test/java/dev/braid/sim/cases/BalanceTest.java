@@ -10,6 +10,7 @@ import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.sim.cluster.SimCluster;
 import dev.braid.sim.cluster.SimNode;
@@ -85,6 +86,36 @@ class BalanceTest {
     shop.run(1.5);
 
     assertThat(leaderOf(LOG)).isEqualTo(voters.get(3 - follower));
+  }
+
+  @Test
+  void aLeaderWithRoomDoesNotGiveWayToTheSlowFollowerThatItWaitsFor() {
+    start(World.scripted(), Format.CURRENT);
+    List<Integer> voters = votersOf(LOG);
+    node(voters.get(2)).machine().kill();
+    stolen[voters.get(1)] = SLOW;
+    node(voters.get(1)).machine().disk().syncTime(40 * Clock.MILLISECOND);
+    shop.run(5);
+
+    assertThat(leaderOf(LOG)).isEqualTo(voters.getFirst());
+    assertThat(shop.marks("log.gave_way")).isZero();
+  }
+
+  @Test
+  void aNodeThatGaveWayStillTakesItsLogBackFromOneThatIsFull() {
+    start(World.scripted(), Format.CURRENT);
+    List<Integer> voters = votersOf(LOG);
+    for (int i = 0; i < 100 && shop.marks("log.gave_way") == 0; i++) {
+      node(voters.getFirst()).machine().stall(20 * Clock.MILLISECOND);
+      shop.run(0.11);
+    }
+    shop.run(1);
+    assertThat(shop.marks("log.gave_way")).isOne();
+    assertThat(leaderOf(LOG)).isNotEqualTo(voters.getFirst());
+
+    voters.subList(1, 3).forEach(node -> stolen[node] = SLOW);
+    shop.run(12);
+    assertThat(leaderOf(LOG)).isEqualTo(voters.getFirst());
   }
 
   @Test
