@@ -1,6 +1,7 @@
 package dev.braid.broker.node;
 
 import dev.braid.broker.cluster.Change;
+import dev.braid.broker.cluster.Lineage;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.Routing;
 import dev.braid.protocol.model.LaneInfo;
@@ -10,6 +11,7 @@ import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Tells some of this node's producers that a hot key has been split, on whichever node. Each would
@@ -49,14 +51,26 @@ final class SplitNews {
         && node.metadata().lineage().lists(seal.children().getFirst())) {
       int topic = seal.children().getFirst().topic();
       List<Long> children = seal.children().stream().map(LaneInfo::id).toList();
-      splits.add(new Split(++latest, topic, node.nanos(), children, newsOf(seal)));
+      splits.add(
+          new Split(
+              ++latest, topic, node.nanos(), children, newsOf(seal, seal.parents().getFirst())));
       if (splits.size() > MOST_SPLITS) {
         splits.remove();
       }
     }
   }
 
-  private Reply newsOf(Seal seal) {
+  /** For a send that this node will not relay, and that may have no need to go there at all. */
+  Optional<Reply> ofSealed(int topic, long lane) {
+    Lineage lineage = node.metadata().lineage();
+    return lineage
+        .sealOf(lane)
+        .filter(it -> !it.children().isEmpty() && it.children().getFirst().topic() == topic)
+        .filter(it -> it.children().stream().allMatch(lineage::lists))
+        .map(it -> newsOf(it, lane));
+  }
+
+  private Reply newsOf(Seal seal, long lane) {
     Routing routing = node.metadata().routing();
     Routes children =
         routing.to(
@@ -68,7 +82,7 @@ final class SplitNews {
                 .distinct()
                 .flatMap(log -> routing.toLog(log).stream())
                 .toList());
-    var parent = new Reply.Moved.Ended(seal.parents().getFirst(), Reply.Moved.Ended.UNSETTLED, 0);
+    var parent = new Reply.Moved.Ended(lane, Reply.Moved.Ended.UNSETTLED, 0);
     return new Reply.Moved(List.of(parent), 0, children);
   }
 

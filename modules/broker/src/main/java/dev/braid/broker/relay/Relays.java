@@ -14,6 +14,7 @@ import dev.braid.protocol.wire.Refusal;
 import dev.braid.protocol.wire.Reply;
 import dev.braid.protocol.wire.Request;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -69,8 +70,11 @@ public final class Relays {
     return new Tunnel(node, client, principal, format, to, room.chargeTo(principal));
   }
 
-  /** The answers will go to {@code replies}, until the client is forgotten. */
-  public void pass(
+  /**
+   * The answers will go to {@code replies}, until the client is forgotten. Returns the appends that
+   * it has refused instead, if it has.
+   */
+  public Optional<Request.Appends> pass(
       long client, Client from, int format, Consumer<byte[]> replies, Request.Relay relay) {
     String name = node.format().get() >= NameNotes.FORMAT ? from.claimedName() : "";
     if (relay.request().length() + 3 * name.length() > Limits.REQUEST_BYTES - WRAPPING_BYTES) {
@@ -80,7 +84,7 @@ public final class Relays {
     long told = node.format().get() >= RowKeys.FORMAT ? from.rowKey() : RowKeys.UNKNOWN;
     var request = new PeerMessage.Relayed.FromClient(client, format, relay.request(), told, name);
     if (sender == null) {
-      return;
+      return Optional.empty();
     } else if (!sender.isBackedUpFor(request)) {
       onRequestOf(client, format, replies);
       sender.send(request);
@@ -88,7 +92,9 @@ public final class Relays {
       node.marks().hit("relay.pushed_back");
       Refusal busy = new Refusal.Busy("node " + relay.node() + " is not keeping up");
       appends.refuseEach(busy, reply -> replies.accept(Reply.CODEC.encode(reply, format)));
+      return Optional.of(appends);
     }
+    return Optional.empty();
   }
 
   private void onRequestOf(long id, int format, Consumer<byte[]> replies) {
