@@ -29,6 +29,8 @@ The two longest waits that were traced were mostly elections on the slow disks. 
 
 Budgets ended the collapse. With TLS, the dials that producers can do without now [take turns](../full-size-runs.md#the-run-with-dials-in-turns), and slow leaders no longer draw crowds.
 
+On 90 brokers, relayed sends starved beside direct ones. [That is mended](../fair-senders.md), and the longest write there fell to under 8 s. The full size has not been run since.
+
 ## Cost
 
 With TLS, a frozen relay is replaced after 3 s, and not 1. Sends go by other relays meanwhile.
