@@ -4,6 +4,7 @@ import dev.braid.broker.cluster.FrameCounts;
 import dev.braid.broker.cluster.NodeContext;
 import dev.braid.broker.cluster.PeerMessage;
 import dev.braid.broker.cluster.PeerMessage.Relayed.FromClient;
+import dev.braid.broker.cluster.Room;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Connection;
@@ -27,6 +28,11 @@ final class RelaySender implements Connection.Listener {
   private static final int LATE_MILLIS = 500;
   private static final long REPORT_NANOS = 5 * Clock.SECOND;
 
+  /** So much may wait for a node whose loop is idle. Refusals are what slows a flood of its link. */
+  private static final int WAITING_WEIGHT = 2 << 20;
+
+  private static final int BUSY_PERCENT = 40;
+  private static final long JUDGE_NANOS = 200 * Clock.MILLISECOND;
   private static final long REDIAL_NANOS = 50 * Clock.MILLISECOND;
 
   /** A dial that has not been welcomed by then has lost a packet, or worse. */
@@ -75,6 +81,7 @@ final class RelaySender implements Connection.Listener {
   private long lostAt;
   private long redialAt;
   private long complainAt;
+  private long judgeAt = Long.MIN_VALUE;
   private long reportAt = Long.MIN_VALUE;
 
   RelaySender(
@@ -103,7 +110,7 @@ final class RelaySender implements Connection.Listener {
   }
 
   private boolean isFullFor(FromClient request) {
-    return !charge.hasRoom() || !waiting.admits(request, node.nanos());
+    return !charge.hasRoom() || (waiting.weight() >= WAITING_WEIGHT && !inFlight.isNodeBusy()) || !waiting.admits(request, node.nanos());
   }
 
   /** It may be lost, as it may on any connection. */
@@ -313,6 +320,18 @@ final class RelaySender implements Connection.Listener {
     }
   }
 
+  /** By what the controller last said of the loops that lead logs. */
+  private void judgeNode() {
+    if (node.nanos() >= judgeAt) {
+      judgeAt = node.nanos() + JUDGE_NANOS;
+      Room room = node.facts().loads().room();
+      inFlight.setNodeBusy(
+          room.matters()
+              && node.metadata().logs().stream()
+                  .anyMatch(it -> it.leader() == to && room.percentOf(it.id()) >= BUSY_PERCENT));
+    }
+  }
+
   private void read(Object message) {
     silentSince = node.nanos();
     crowded = inFlight.isCrowded();
@@ -323,6 +342,7 @@ final class RelaySender implements Connection.Listener {
         setDetoured(false);
       }
       case PeerMessage.RelayedBack back -> {
+        judgeNode();
         inFlight.onTaken(node.nanos(), back.weight(), waiting.waitedNanos(node.nanos()));
         replies.accept(back);
       }

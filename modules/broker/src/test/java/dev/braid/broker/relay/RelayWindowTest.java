@@ -39,6 +39,9 @@ class RelayWindowTest {
     }
 
     assertThat(window.size()).isGreaterThan(1 << 20);
+
+    window.setNodeBusy(false);
+    assertThat(window.size()).as("if its loop is idle").isLessThanOrEqualTo(128 << 10);
   }
 
   @Test
@@ -67,6 +70,7 @@ class RelayWindowTest {
 
   /** Returns the time at which the round trip ends. */
   private static long fillAndTake(RelayWindow window, long now, int tripMillis, int waitedMillis) {
+    window.setNodeBusy(true);
     int weight = (int) window.size();
     window.onSent(now, weight);
     window.onTaken(now + tripMillis * MILLISECOND, weight, waitedMillis * MILLISECOND);
