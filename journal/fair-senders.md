@@ -1,8 +1,8 @@
 # A full node serves its senders fairly
 
 **Decision.** Relays are sure of half of their principal's time in a node. A relay's window follows the pace at which that node reads. A long queue in a relay refuses the youngest sends first.
-A usual key has a few sends in flight even after trouble, and a producer hears of all new leaders at once. [The manual](../docs/load-control.md#sending-in-producers-and-relays) has the rules.
-On 90 real brokers, the longest recorded write outside the sales fell from 26.9 s to **7.7 s, which still misses the 5 s.**
+A producer hears of all new leaders at once. [The manual](../docs/load-control.md#sending-in-producers-and-relays) has the rules.
+On 90 real brokers, the longest recorded write outside the sales fell from 26.9 s to **7.7 s, which still misses the 5 s.** Two of that run's rules were then [cut back](#what-a-narrow-link-took-back).
 
 ## The problem
 On [90 real brokers](balance.md#on-90-brokers) a write waited 27 s after a lost zone, while the median broker was a third idle. Relays pushed back 785,000 times. Traces in the simulator, and a reading of `net`, gave four causes.
@@ -69,6 +69,21 @@ So three rules changed. Each has a test that fails without it, and none was in t
 - A node whose loop has room does not blame its machine for a log's delay.
 - A node on probation takes a log that the controller deals it.
 - A relay that refuses a send for a sealed lane names the successors, and a producer with nothing in doubt goes there at once.
+
+## What a narrow link took back
+`ReliefTest` floods a leader's link through 47 relays. It passed with the first four changes, and failed once refusal by age had replaced the bound of 2 MB. We had not run it again before landing that. Each row is one run of its case with the narrowest link.
+
+| window by pace | 2 MB bound | a few sends in flight | elections |
+| --- | --- | --- | ---: |
+| up to 150 ms; 100 ms | no | yes | 1; 9 |
+| 100 ms | no | no | 1 |
+| none | no; yes | yes | 2; 2 |
+| none | yes | no | **0** |
+
+- **A few sends in flight was taken out.** A flood from 2,000 producers is no surge in any of them, so 16 each left nothing to slow it. It is still in the patch of switches.
+- **The window by pace, and a queue of over 2 MB, are now only for a node whose loop is 40% full,** by the controller's figures. Long trips to an idle loop show a narrow link. A node that has both troubles may still lose its lead, and no test has that.
+
+Every figure above is from before these two changes.
 
 ## Wrong guesses
 - That the first estimate of a node's pace was sound. It took an answer after a long silence for a burst, so under trips of 600 ms a window hardly narrowed. A unit test found that.

@@ -28,7 +28,9 @@ final class RelaySender implements Connection.Listener {
   private static final int LATE_MILLIS = 500;
   private static final long REPORT_NANOS = 5 * Clock.SECOND;
 
-  /** So much may wait for a node whose loop is idle. Refusals are what slows a flood of its link. */
+  /**
+   * So much may wait for a node whose loop is idle. Refusals are what slows a flood of its link.
+   */
   private static final int WAITING_WEIGHT = 2 << 20;
 
   private static final int BUSY_PERCENT = 40;
@@ -110,7 +112,9 @@ final class RelaySender implements Connection.Listener {
   }
 
   private boolean isFullFor(FromClient request) {
-    return !charge.hasRoom() || (waiting.weight() >= WAITING_WEIGHT && !inFlight.isNodeBusy()) || !waiting.admits(request, node.nanos());
+    return !charge.hasRoom()
+        || (waiting.weight() >= WAITING_WEIGHT && !inFlight.isNodeBusy())
+        || !waiting.admits(request, node.nanos());
   }
 
   /** It may be lost, as it may on any connection. */
