@@ -83,7 +83,9 @@ So three rules changed. Each has a test that fails without it, and none was in t
 - **A few sends in flight was taken out.** A flood from 2,000 producers is no surge in any of them, so 16 each left nothing to slow it. It is still in the patch of switches.
 - **The window by pace, and a queue of over 2 MB, are now only for a node whose loop is 40% full,** by the controller's figures. Long trips to an idle loop show a narrow link. A node that has both troubles may still lose its lead, and no test has that.
 
-Every figure above is from before these two changes.
+- **A new send is refused after 1 s, as it used to be, and not 0.75.** With the earlier refusals, a log shed a lane where every link was as full.
+
+Every figure above is from before these three changes.
 
 ## Wrong guesses
 - That the first estimate of a node's pace was sound. It took an answer after a long silence for a burst, so under trips of 600 ms a window hardly narrowed. A unit test found that.

@@ -34,7 +34,7 @@ final class RelayQueue {
   private static final int TURNS = 4;
 
   /** A new send is refused once others of its kind have waited this long. */
-  private static final long SHORTEST_WAIT_NANOS = 750 * Clock.MILLISECOND;
+  private static final long SHORTEST_WAIT_NANOS = Clock.SECOND;
 
   /** An older one is allowed more, by one part in this of its age. */
   private static final int AGE_SHARE = 6;

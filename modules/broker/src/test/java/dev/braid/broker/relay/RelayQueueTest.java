@@ -91,9 +91,9 @@ class RelayQueueTest {
   void aLongQueueRefusesTheYoungestSendsFirst() {
     add(1, "first");
 
-    assertThat(queue.admits(request(2, "young", 0), 700 * MILLISECOND)).isTrue();
-    assertThat(queue.admits(request(2, "young", 500), 1_000 * MILLISECOND)).isFalse();
-    assertThat(queue.admits(request(2, "old", 2_000), 1_000 * MILLISECOND)).isTrue();
+    assertThat(queue.admits(request(2, "young", 0), 900 * MILLISECOND)).isTrue();
+    assertThat(queue.admits(request(2, "young", 500), 1_200 * MILLISECOND)).isFalse();
+    assertThat(queue.admits(request(2, "old", 2_000), 1_200 * MILLISECOND)).isTrue();
     assertThat(queue.admits(request(2, "old", Integer.MAX_VALUE), 1_500 * MILLISECOND)).isFalse();
   }
 

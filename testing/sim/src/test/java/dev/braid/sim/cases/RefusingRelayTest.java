@@ -58,7 +58,7 @@ class RefusingRelayTest {
     for (int i = 0; i < 2_000; i++) {
       crowd.send(new Request.Relay(leader.id(), Request.CODEC.encode(new Request.Locate(log))));
     }
-    shop.run(1);
+    shop.run(1.25);
   }
 
   private static boolean isRelayed(SimNetwork.Frame frame) {
