@@ -101,4 +101,4 @@ Every figure above is from before these three changes.
 ## A conflict that a window of one had hidden
 
 With a few sends in each new round, `DisagreeingCopiesTest` stored a row behind a conflict. A leader took a queued copy of a named record for proof that the record would be stored, though that copy was itself behind another record of its number.
-It no longer does, and with that alone the test passes. Named producers also keep their window of one, since a node of fb4bf858 has the fault. So that test no longer reaches the leader's fix.
+It no longer does, and with that alone the test passes. The wider rounds were then taken back, so that test no longer reaches the leader's fix. A node of fb4bf858 has the fault, so named producers must keep a window of one.
