@@ -92,6 +92,4 @@ fb4bf858's two runs were [on other machines](trials/lost-zone/RESULTS.md), whose
 - **Other keys did not recover when the zone came back.** Their p99 stayed above 1.9 s from the kill until the sales ended, and peaked again 3 s after the return.
 - The median broker's machine was a third idle after the kill. Its loop ran for 0.36 of the time and awaited a core for 0.24; its fronts ran for 0.19, and awaited one for 0.31.
 
-## On 90 brokers, with fair senders
-
-**The question:** late sends waited in their producers, behind relays' refusals. Does a full node that shares itself between relays and direct senders bring `hard-cases-90` under 5 s? One machine cannot hold 90 nodes with unequal stolen time, and the simulator's price of CPU is fitted.
+Later runs are in [fair senders](fair-senders.md#on-90-brokers).

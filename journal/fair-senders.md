@@ -102,3 +102,7 @@ Every figure above is from before these three changes.
 
 With a few sends in each new round, `DisagreeingCopiesTest` stored a row behind a conflict. A leader took a queued copy of a named record for proof that the record would be stored, though that copy was itself behind another record of its number.
 It no longer does, and with that alone the test passes. The wider rounds were then taken back, so that test no longer reaches the leader's fix. A node of fb4bf858 has the fault, so named producers must keep a window of one.
+
+## On 90 brokers again
+
+**The question:** three rules were added for the one log that waited, and three were taken back for narrow links. Does what is left keep 5 s on machines with unequal stolen time?
