@@ -51,7 +51,7 @@ A trial of that, at 0.6 s, took seed 2 from 4.2 s to 2.7. We chose the longer si
 **The question,** which one machine cannot answer: do real fronts, TLS and stolen time starve relays in the ways that the model shows?
 
 This is one run of `hard-cases-90` at 6979bc9d with the stories' patch, which has the first five changes. It was safe.
-**Its report and its skeleton were lost** when the results were fetched, so there is no p99, and no measure of the machines' noise. The figures are from the nodes' logs, and from the stories of 43 of the 45 load machines. A story is of a lane's first send, and is timed from when its producer took it.
+**Its report was lost** when the results were fetched, so there is no p99. The skeleton lost answers on those machines, so it gives no floor. The figures are from the nodes' logs, and from the stories of 43 of the 45 load machines. A story is of a lane's first send, and is timed from when its producer took it.
 
 | | 0521d43a | 6979bc9d |
 | --- | ---: | ---: |
@@ -106,3 +106,20 @@ It no longer does, and with that alone the test passes. The wider rounds were th
 ## On 90 brokers again
 
 **The question:** three rules were added for the one log that waited, and three were taken back for narrow links. Does what is left keep 5 s on machines with unequal stolen time?
+
+**It does not, but it recovers.** This is one run of cbf95f64, on 135 other machines of 4 cores, for 41 core-hours. [The summary](trials/fair-senders/hard-cases-90.txt) and [the machines' figures](trials/fair-senders/hard-cases-90-machines.txt) are kept.
+
+| | 0521d43a | cbf95f64 |
+| --- | ---: | ---: |
+| safe; failed sends | yes; 0 | yes; 0 of 58 million |
+| longest write, s | 28.9 | **13.0** |
+| … outside the sales | 26.9 | **12.5** |
+| other keys' p99 in a typical second, ms | 1,106 | 416 |
+| the same in the worst second | 5,210 | 9,961 |
+| the skeleton's typical p99 | 160 | 160 |
+| seals | 428 | 237 |
+
+- Other keys' p99 was back under a second 19 s after the kill, with the zone still down. Before, it stayed above 1.9 s until the sales ended.
+- The longest write is worse than the 7.7 s of the run before. That had other machines and a different measure, so we cannot tell whether the rules that were taken back cost it.
+- Sends of over 500 ms still spent most of their time in their producers: 706 ms, against 8 in a relay. This run recorded no stories, so it does not say which logs waited.
+- Half of the brokers were on time 3 s after the cold start, and 90% after 5 s.

@@ -66,3 +66,6 @@ None of these was traced or shown.
 - By reading: a switch and a restore carry no note of [possible second copies](../docs/named-producers.md#possible-second-copies), so the new site's health would not report them.
 - `key split` answers a key of 70,000 bytes with "a malformed frame". It takes an `--until` 200 million years away.
 - Of three copies under three principals, one skipped unconfirmed rows, which breaks the second rule. Two names then stored 1,040 rows twice, and health passed. Presumably the skip told them apart for good. With no skip, none was.
+- On eight shared cores, `bulk` once saved only 20,000 a second from a cold start, with brokers nearly idle, and 7.4 of 10 million sends failed as not written. That was 9455e6fd, with log threads off and on. On 32 idle cores, 245d6108 and cdf7a9ea both carried it.
+- `OldFoldersIT` once read none of its released messages. [Its set-up](test-changes.md#set-ups-that-raced) was changed on a guess.
+- The check's `letters` and `hangs` wait for health, which now fails while a lane's children wait for a stuck message. They have not been run since.
