@@ -135,7 +135,7 @@ class OldFoldersIT {
   }
 
   private void releaseParked() {
-    for (NodeReport.OfLane lane : Wait.untilNot(List.of(), this::allOpenLanes)) {
+    for (NodeReport.OfLane lane : Wait.untilNot(List.<NodeReport.OfLane>of(), this::allOpenLanes)) {
       for (NodeReport.OfCursor cursor : lane.cursors()) {
         cursor.parked().forEach(it -> Wait.untilNot(false, () -> release(lane, cursor, it.id())));
       }
