@@ -1480,3 +1480,7 @@ Many tests fill disks with values of zeros, or find a message in a file's bytes.
 
 - `OversizedSaleTest`'s case of six producers has lost its mark, since [its cause is fixed](standing-queues.md#the-first-limit-of-a-few-producers). Its load, seed and assertions are unchanged. A new case, with a ramp of half a second, now carries the mark of that open bug.
   **Second reader:** Stricter. The old case must now keep 50 ms, with its load and seed. The new one is a further case, and its mark accepts up to 159 ms.
+
+## The end of a stream is no contact
+
+- Seed 731 broke `ONE_CALL`. A fault held a worker's frames to its leader, which heard none from 17.414 s, and gave the slice away at 19.643 s. The guarantees allow an overlap after 2 s of that. The judge did not, since the worker had closed an unrelated tunnel to that node at 18.014 s, and the simulator counted the end of that stream as a frame. It now counts only frames. No seed, load, limit or trace changes.

@@ -210,7 +210,9 @@ final class SimConnection implements Connection {
   }
 
   private void arrive(byte[] frame) {
-    remote.onHeard(owner.machine());
+    if (frame != null) {
+      remote.onHeard(owner.machine());
+    }
     if (frame == null) {
       peer.deliver(null, peer::shut);
     } else if (!peer.closed) {
