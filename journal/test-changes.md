@@ -1434,7 +1434,7 @@ No second reader has seen these:
 
 - `SafeDefaultsIT.theLastMessageOfASlicedLaneIsNotDeleted` waited for a lag of zero, and then asserted that the lane was still in slices. They rejoin at about that moment, and once did so first. It now sends its backlog again until one view shows both. The last message, the deletion and the verdict are unchanged. **Second reader:** As strict. Only the set-up is repeated, and a lag that never ends still fails. As before, the slices may rejoin between that view and the last message, so a pass does not always show the sliced case.
 - `OldFoldersIT` once failed when the release of its parked sub-key had an unknown outcome, which a lane's new leader gives for an old one's ticket. The change of leader was inferred, and not traced. It now repeats the release after that one answer, as an operator would. It must still get each parked message once, in order. **Second reader:** As strict on what is delivered. It no longer fails on `EXPIRED`, which the guarantees allow; any other error still fails it, and a release that never succeeds fails the read that follows.
-- `OldFoldersIT` once got none of its 12 parked messages. We infer that it asked for reports while the lane's lead was changing hands, and so released nothing. It now asks until every open lane has reported. What it must then read is unchanged. It has had no second reader.
+- `OldFoldersIT` once got none of its 12 parked messages. We infer that it asked for reports while the lane's lead was changing hands, and so released nothing. It now asks until every open lane has reported. What it must then read is unchanged. **Second reader:** As strict. If it never gets every report it releases nothing, and the read then fails. The cause is inferred, and not traced.
 
 ## One hot order
 
@@ -1484,3 +1484,4 @@ Many tests fill disks with values of zeros, or find a message in a file's bytes.
 ## The end of a stream is no contact
 
 - Seed 731 broke `ONE_CALL`. A fault held a worker's frames to its leader, which heard none from 17.414 s, and gave the slice away at 19.643 s. The guarantees allow an overlap after 2 s of that. The judge did not, since the worker had closed an unrelated tunnel to that node at 18.014 s, and the simulator counted the end of that stream as a frame. It now counts only frames. No seed, load, limit or trace changes.
+  **Second reader:** The judge was wrong. It is now slightly more lenient, as promise 2 allows. Two older gaps remain: it accepts 1.8 s of silence, and it misses contact through a tunnel. In this seed the worker reached its leader by a tunnel, but only after the 2 s.
