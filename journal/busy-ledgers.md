@@ -70,3 +70,19 @@ So the nodes with a large merchant got none, and the others took 60,000 or 80,00
 
 - That the allowance was the whole cause. It cured the seconds, but left the tail over 50 ms in five loads of nine.
 - That the seal or the ledger set the worst second on real processes. The nodes' loops did.
+
+## With placement, log threads and fair relays
+
+These are single runs of seed 1301 on 32 idle cores, with the nodes and clients of cbf95f64. All were safe, and no send failed. **None kept 50 ms.** Runs with over 3% stolen do not count.
+
+| workload | other keys' worst second, ms | longest write, s | mean stolen CPU |
+| --- | ---: | ---: | ---: |
+| `flash-sale` | 69 | 2.2 | 2.2% |
+| the same on seed 1, with a partitioned copy | 129 | 2.8 | 2.5% |
+| `sale-beyond-the-ledger` | 187 | 3.4 | 1.5% |
+| `announced-cliff` | 89, and the hot key 1,122 | 2.5 | 1.6% |
+| `failover-at-peak` | 664 | 4.4 | 16.7% |
+| the same, with a heap too small for log threads | 94 | 2.2 | 0.6% |
+| `real-ledger` | 373 | 9.8 | 7.8% |
+
+`sale-beyond-the-ledger` had 50 ms at cff594d7, on another seed. Whether the seed or one of the three changes cost that has not been traced. The copy's lag was under 0.5 s after its first two seconds.
