@@ -6,7 +6,7 @@ One merchant goes from 400 to 250,000 messages a second in 3 s. **The number** i
 keys, and the promise is under 50 ms. Over five seeds it was **21, 25, 64, 18 and 19 ms**, with every write synced. The 64 met a stall of the machine's one disk.
 Salted Kafka, with no sync and a tenth of the producers, gave 99 ms on the same VM. Braid [before tuning](baseline.md) took seconds.
 
-[Benchmarking](../docs/benchmarking.md) defines the figures, [runs.txt](../docs/performance/runs.txt) has every run, and [the journal](runs.md) says what went wrong in each bad one.
+[Benchmarking](../bench/README.md) defines the figures, [runs.txt](../docs/performance/runs.txt) has every run, and [the journal](runs.md) says what went wrong in each bad one.
 
 ![The flash sale, second by second](../docs/performance/flash-sale.svg)
 

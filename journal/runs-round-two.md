@@ -5,7 +5,7 @@ All 18 benchmark runs were safe, with no failed send and no redelivery. Through 
 **`slow-ledger` failed both its runs, and in one a write waited 6.5 s with no fault**, which misses promise 5.
 
 Each table is one fresh VM with 32 cores, in the order of the runs. No run was repeated on its commit or left out, and no older code ran beside them.
-"The number" is `quiet_worst_second_p99_ms`, "over" is `quiet_seconds_over_50ms`, "wait" is `longest_ack_wait_ms` and "hot" is `hot_recovered_s`: see [Benchmarking](../docs/benchmarking.md#the-report).
+"The number" is `quiet_worst_second_p99_ms`, "over" is `quiet_seconds_over_50ms`, "wait" is `longest_ack_wait_ms` and "hot" is `hot_recovered_s`: see [Benchmarking](../bench/README.md#the-report).
 CPU is in seconds for a million messages, for brokers / clients. Noise is the worst second's stolen CPU (%), scheduling delay (ms) and fsync (ms); then the seconds for which the VM's CPUs waited for the host's.
 
 ## At `9e1e5c9`

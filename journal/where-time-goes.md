@@ -59,5 +59,5 @@ So the work is to move load off slow machines, and to let a full node serve its 
 
 ## To repeat
 
-[The manual](../docs/benchmarking.md#where-the-time-goes) has the commands. The skeleton was given `producers=6000 lanes=600 workers=300 rate=450000 keys=18000 sale=75000`, and the sale is seconds 15 to 53.
+[The manual](../bench/README.md#where-the-time-goes) has the commands. The skeleton was given `producers=6000 lanes=600 workers=300 rate=450000 keys=18000 sale=75000`, and the sale is seconds 15 to 53.
 [`trials/where-time-goes`](trials/where-time-goes) has both programs' output. The sampler's own cost was not measured, and it did not run beside the skeleton. The machines cost 59 core-hours.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Judges a record against docs/promises.md. `judge.py FOLDER` judges a kept record again."""
+"""Judges a record against testing/promises.md. `judge.py FOLDER` judges a kept record again."""
 import math
 import sys
 from bisect import bisect_right

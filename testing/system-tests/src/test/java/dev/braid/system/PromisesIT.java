@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Bugs that only the check of promises shows. Each test plays one of its timetables, and looks at
- * promises of docs/promises.md. It needs what {@code testing/check/README.md} says, and quiet
+ * promises of testing/promises.md. It needs what {@code testing/check/README.md} says, and quiet
  * cores.
  */
 @Tag("slow")

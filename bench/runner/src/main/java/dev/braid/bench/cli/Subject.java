@@ -8,7 +8,7 @@ import picocli.CommandLine.Parameters;
 
 /** A workload, and what to run it on. */
 final class Subject {
-  @Parameters(paramLabel = "FILE", description = "A workload; see docs/workloads.md.")
+  @Parameters(paramLabel = "FILE", description = "A workload; see bench/workloads.md.")
   Path file;
 
   @Option(

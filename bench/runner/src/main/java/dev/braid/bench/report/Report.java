@@ -30,7 +30,7 @@ import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
-/** The figures and the verdict of a run. {@code docs/benchmarking.md} defines each field. */
+/** The figures and the verdict of a run. {@code bench/README.md} defines each field. */
 public final class Report {
   static final double QUIET_MILLIS = 50;
   private static final double BRIEF_MILLIS = 5_000;

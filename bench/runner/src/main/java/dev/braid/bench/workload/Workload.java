@@ -6,7 +6,7 @@ import java.util.stream.DoubleStream;
 
 /**
  * A whole run: cluster, traffic, consumers and faults. Times are seconds from the end of the
- * warm-up, and rates are messages a second. See {@code docs/workloads.md}.
+ * warm-up, and rates are messages a second. See {@code bench/workloads.md}.
  *
  * @param expect upper bounds on report fields, by dotted name
  */
