@@ -30,7 +30,7 @@ class ReleasedApiTest {
   @Test
   void eachBreakIsRealAndHasItsUpgradeStep() throws IOException {
     String changes = Files.readString(Project.file("CHANGELOG.md"));
-    String steps = changes.substring(changes.indexOf("Upgrading from fb4bf858")).split("\n#", 2)[0];
+    String steps = changes.substring(changes.indexOf("Upgrading from 0.2.0")).split("\n#", 2)[0];
     for (String line : Files.readAllLines(RELEASED)) {
       if (line.startsWith(BROKEN)) {
         assertThat(facts).doesNotContain(line.substring(BROKEN.length()));
