@@ -208,3 +208,10 @@ A frozen relay is replaced after 3 s, and not 1. A process whose handshakes are 
 
 On one machine, with TLS, 6 brokers and 133 producers of 2 connections each, a leader was frozen for 9 s. The longest write was 2.7 s. Partial partitions were not run with the change.
 `CostlyDialsTest`, `DialTurnsTest` and `TlsNetworkTest` hold the turns and the 3 s. No test holds the wait in `ready()`.
+
+## The run with fair relays
+
+### The question
+Where does the time go at the full size, now that relays are fair, logs are placed by room and a node has front loops? Do the cold start's 18 s and the lost zone's 44 s remain?
+On 90 brokers the longest write in the hard cases fell from 26.9 s to 13.0, which still misses 5 s. But 90 brokers have neither 20,000 producers nor a zone of a hundred nodes, and [the table of time](where-time-goes.md) has never been made at the full size.
+We run the sale with the sampler, the skeleton and the hard cases once each, and expect 470 core-hours.
