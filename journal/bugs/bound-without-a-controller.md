@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: the fix of [restart-beside-an-outage](restart-beside-an-outage.md), which brought it; and a tester of that fix
+- Summary: After a node has been down, as in a staggered stop of the cluster, its logs need the controller before any replica can restart, or it can stand in for another
+- Fix: tried
 
 ## How it showed
 

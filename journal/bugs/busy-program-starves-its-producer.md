@@ -3,6 +3,7 @@
 - Status: open
 - Class: Stops
 - Found by: a tester (a model)
+- Summary: In a Python program that keeps the interpreter's lock for 3 s between sends, the producer never gets a stream, and its sends fail at their deadline on a healthy cluster
 
 ## How it showed
 

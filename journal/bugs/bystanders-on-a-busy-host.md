@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: `DearRequestsIT` and `IdleGroupIT`
+- Summary: Short of CPU, one client's malformed requests held up another topic for 19 s, and a new group behind a long lineage for 0.8 s
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: [the check](../check-since-a5a6928b.md), on b2720791
+- Summary: On a busy machine, many of the check's timetables missed 50 ms, and writes waited up to 16.6 s after every node had restarted. Most that were played again held. After faults in turn, librdkafka can wait 10 s
 
 ## How it showed
 

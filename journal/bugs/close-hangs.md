@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: an independent review of c79de7e
+- Summary: An asynchronous handler that closes its worker from another thread waits for itself until `handlerTimeout`
+- Fix: argued
 
 ## How it showed
 

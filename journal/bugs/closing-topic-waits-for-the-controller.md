@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: the author of the guarded delete (a model), by reading it
+- Summary: If the controller loses its majority in the middle of a delete without `--force`, that topic's writes wait until it is back
+- Fix: argued
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - Status: open
 - Class: Stops
 - Found by: a model, which attacked [confirmed rows](../confirmed-rows.md) before they landed
+- Summary: Once a topic is a quarter over its deduplication memory, a Java producer's sends may wait or fail even in lanes that it has just written to
 
 ## How it showed
 

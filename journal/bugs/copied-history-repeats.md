@@ -3,6 +3,8 @@
 - Status: open
 - Class: Wrong answers
 - Found by: the developer of [lost-lineage](../lost-lineage.md), by reading. A script has since shown it in the simulator
+- Summary: After two of a log's disks go back, a named producer's replay may be stored twice, with one ID
+- Fix: argued
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: the fix of [crashing-message-goes-first](crashing-message-goes-first.md), of which it is what is left (a model)
+- Summary: While one message keeps ending the program of `consume --exec`, other lanes may get only 250 ms of work at each start, until it is skipped
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: a scripted test in the simulator, once other fixes had moved its trace
+- Summary: When a leader hears no peer, delivery may stop for 1.23 s, where it took under 1.2
 
 ## How it showed
 

@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: an independent review of c79de7e
+- Summary: If a founder's machine is lost during the founding, or its disk while another founder is late, the cluster never forms. A log that loses a founder just as it forms may need a vouch
+- Fix: tried
 
 ## How it showed
 

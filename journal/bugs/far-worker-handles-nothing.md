@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: a tester (a model)
+- Summary: A gRPC worker whose round trip to every gateway is over 1.5 s handles nothing. Its messages go to other workers, if there are any
+- Fix: argued
 
 ## How it showed
 

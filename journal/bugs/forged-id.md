@@ -3,6 +3,7 @@
 - Status: open
 - Class: Stops
 - Found by: an independent review of c79de7e
+- Summary: A forger can stop a named producer, or a gateway's, after 2⁵⁷ hashes
 
 ## How it showed
 

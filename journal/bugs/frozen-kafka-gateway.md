@@ -3,6 +3,8 @@
 - Status: open
 - Class: Delays
 - Found by: the check's timetable `kafka`
+- Summary: A Kafka producer leaves a frozen node only at its own timeouts. By default those are 30 s or more
+- Fix: argued
 
 ## How it showed
 

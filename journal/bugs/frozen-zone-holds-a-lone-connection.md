@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: a tester (a model)
+- Summary: With TLS, a producer with one direct connection waits 6.2 s for a write when a zone freezes
 
 ## How it showed
 

@@ -3,6 +3,8 @@
 - Status: open
 - Class: Delays
 - Found by: an independent review of c79de7e
+- Summary: On 300 brokers with TLS, other keys' p99 was twice the 50 ms promised, and writes waited 18 s after a cold start. In several sales with a lost zone they waited 44 s, and 13 s in a later run on 90 brokers
+- Fix: tried
 
 ## How it showed
 
@@ -29,7 +31,7 @@ The two longest waits that were traced were mostly elections on the slow disks. 
 
 Budgets ended the collapse. With TLS, the dials that producers can do without now [take turns](../full-size-runs.md#the-run-with-dials-in-turns), and slow leaders no longer draw crowds.
 
-On 90 brokers, relayed sends starved beside direct ones. [That is mended](../fair-senders.md), and the longest write there fell to under 8 s. The full size has not been run since.
+On 90 brokers, relayed sends starved beside direct ones. [That is mended](../fair-senders.md), and the longest write there fell from 28.9 s to 7.9 in one run, and [13.0 in the next](../fair-senders.md#on-90-brokers-again). The full size has not been run since.
 
 ## Cost
 

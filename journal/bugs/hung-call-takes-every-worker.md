@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: an independent review of c79de7e
+- Summary: One message that hangs its handler stops other keys, in a group of one or two workers, or of more after a restart of all its log's replicas
+- Fix: argued
 
 ## How it showed
 

@@ -3,6 +3,8 @@
 - Status: open
 - Class: Delays
 - Found by: a tester who attacked the fixes to groups
+- Summary: When a message keeps failing, other keys wait once for its slice's slowest call
+- Fix: tried
 
 ## How it showed
 

@@ -3,6 +3,8 @@
 - Status: open
 - Class: Delays
 - Found by: `./braid bench chaos --minutes 15 --seed 80551`, on f3377538
+- Summary: If a log loses its majority as it merges a split key, writes to the merging lanes in healthy logs wait until it is back
+- Fix: argued
 
 ## How it showed
 

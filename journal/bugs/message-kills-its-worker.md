@@ -3,6 +3,7 @@
 - Status: open
 - Class: Stops
 - Found by: the fix of [crashing-message-is-never-stuck](crashing-message-is-never-stuck.md), of which it is what is left
+- Summary: A message that kills a worker's whole process, each time it is started, stops its slice, is never reported, and cannot be skipped
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: a tester (a model)
+- Summary: A named row that waits for a namesake's expired rows waits again under a new leader, and so over 5 s
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: a tester of a5a6928b (a model)
+- Summary: In a split with parked sub-keys, other keys' p99 is 61 to 115 ms, against 12 to 16
 
 ## How it showed
 

@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: the fix of [oversized-entry](oversized-entry.md), as its cost
+- Summary: A group that has parked over 12 MiB of keys and sub-keys in the parents of one merge stops at their child until some are released
+- Fix: argued
 
 ## How it showed
 

@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: the fix of [one-bad-worker-parks](one-bad-worker-parks.md). It is what is left of [sealed-poison](sealed-poison.md)
+- Summary: A run of poison messages at the end of a sealed lane waits for an operator, if the group has only one sound worker, and does not pass
+- Fix: tried
 
 ## How it showed
 

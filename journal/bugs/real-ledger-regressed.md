@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: a tester of a5a6928b (a model)
+- Summary: In `real-ledger`, other keys' worst second was 37 to 206 ms on a quiet machine. With 8% of the CPU withheld it was 373 ms, and a write waited 9.8 s
 
 ## How it showed
 
@@ -18,6 +19,8 @@ Not that change. The commits on either side of it ran in turn, on a quiet machin
 | d4c23e0f, after | 37, 206, 75, 91 | 65, 1,416, 257, 1,545 |
 
 A typical second had 28 to 34 ms in all eight. On both commits, the runs that ended with 64 to 84 lanes, and not 53, had the worst seconds. Whether those further splits are the cause or an effect was not traced.
+
+[Later runs](../busy-ledgers.md#on-real-processes) were all on hosts that withheld CPU. At cbf95f64, with 7.8% withheld, other keys had 373 ms, and a write waited 9.8 s.
 
 ## Why it is open
 

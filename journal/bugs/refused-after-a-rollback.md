@@ -3,6 +3,8 @@
 - Status: open
 - Class: Loss
 - Found by: the developer of [lost-lineage](../lost-lineage.md), by reading. A script has since shown it in the simulator
+- Summary: After two of the controller's disks go back, some of a forgotten node's messages can be read only by an export
+- Fix: argued
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - Status: open
 - Class: Stops
 - Found by: seed 55802029 of fb4bf858, traced by a model
+- Summary: A log that needs a replica which was down stays stopped while its other replica cannot reach the controller's leader, though it reaches the controller's followers
 
 ## How it showed
 

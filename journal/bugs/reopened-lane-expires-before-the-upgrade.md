@@ -3,6 +3,8 @@
 - Status: open
 - Class: Wrong answers
 - Found by: a tester (a model), as the second reader of a changed test. The simulator shows its cause, and no script was written
+- Summary: Until `cluster upgrade`, a bookmark can miss the gap in a lane that a rollback reopened, once that lane has expired
+- Fix: argued
 
 ## How it shows
 

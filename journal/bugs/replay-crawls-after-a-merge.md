@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: a tester of a5a6928b (a model)
+- Summary: In a named producer's replay of 245,000 rows after a merge, some waited 7 s on crowded cores
 
 ## How it showed
 

@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: an independent review of c79de7e
+- Summary: A restart while another replica is down stops the log until that one returns, or an operator vouches: if both nodes hold the controller, as in any cluster of three (a larger one replaces the first in 30 s, or in 3 s if its zone has failed), if they went down within about 3 s, or if two of the controller's nodes restart too (at times, one). Where disks are never restored, `trust-disk` avoids it
+- Fix: tried
 
 ## How it showed
 

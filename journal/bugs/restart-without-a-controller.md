@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: the simulator, on seeds 511 and 831 of 85eb9420
+- Summary: A log that shares no node with the controller waits for it, if two of its own nodes restart together
+- Fix: argued
 
 ## How it showed
 

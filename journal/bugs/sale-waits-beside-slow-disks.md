@@ -3,6 +3,8 @@
 - Status: open
 - Class: Delays
 - Found by: a scripted test in the simulator, once other fixes had moved its trace
+- Summary: When every disk takes 60 ms to sync, a sale's p99 stays above a second. With 30 ms, a write of a large sale waited 12 s
+- Fix: tried
 
 ## How it showed
 

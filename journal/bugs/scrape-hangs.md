@@ -3,6 +3,7 @@
 - Status: open
 - Class: Stops
 - Found by: `PoisonIT`, once, in a full run of the tests on fe41a500
+- Summary: Once, on a busy machine, a node that had just started left two scrapes of its metrics unanswered
 
 ## How it showed
 

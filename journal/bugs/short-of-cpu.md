@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: [the last check](../last-check.md), on 9e969975
+- Summary: With a third of the cores that the check needs, its writes waited up to their deadline of 60 s, other keys waited with them, and some splits and merges came late
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: the check
+- Summary: Short of CPU, writes have waited 7.5 to 13 s beyond an outage, and up to 20 s beyond two in a row
 
 ## How it showed
 

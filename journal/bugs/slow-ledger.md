@@ -3,6 +3,8 @@
 - Status: open
 - Class: Delays
 - Found by: an independent review of c79de7e
+- Summary: With 400 slow workers on the brokers' machine, other keys' p99 reaches 250 ms in a sale
+- Fix: tried
 
 ## How it showed
 

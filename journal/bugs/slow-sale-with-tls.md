@@ -3,6 +3,8 @@
 - Status: open
 - Class: Delays
 - Found by: timing c97727c5 in turn with 5e4459dc
+- Summary: With TLS, other keys' p99 reaches 75 ms in a sale, and the hot key is held back for up to 2 s. With 14% of the CPU withheld, other keys waited 7 s, and a write 19 s
+- Fix: tried
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: fresh seeds for the fix of [sale-in-a-busy-group](sale-in-a-busy-group.md), of which it is what is left
+- Summary: When several small sales rise at once on a few workers, one's lane-mates can have a p99 of 103 ms for a second
 
 ## How it showed
 

@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: the developer who fixed [snapshot-among-strangers](snapshot-among-strangers.md)
+- Summary: If the controller's replicas all restart, one on a snapshot from before the others' nodes were added, the cluster stops until that folder is emptied
+- Fix: argued
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - Status: open
 - Class: Stops
 - Found by: an independent review
+- Summary: Several topics with no owner and no quota can fill the disks, and other topics' writes then wait
 
 ## How it showed
 

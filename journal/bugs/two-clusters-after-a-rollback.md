@@ -3,6 +3,8 @@
 - Status: open
 - Class: Loss
 - Found by: the developer of [lost-lineage](../lost-lineage.md), by reading. A script has since shown it in the simulator
+- Summary: A retired controller's nodes, started on old snapshots, acknowledge sends as a second cluster while the real one cannot reach them
+- Fix: tried
 
 ## How it showed
 

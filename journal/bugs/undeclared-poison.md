@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: a tester who attacked the fix of [partial-outage-dead-letters](partial-outage-dead-letters.md), whose cost it is
+- Summary: A limit on attempts ignores poison that the handler does not call so, and a later split then waits for an operator
+- Fix: argued
 
 ## How it showed
 

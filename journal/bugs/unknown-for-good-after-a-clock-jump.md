@@ -3,6 +3,7 @@
 - Status: open
 - Class: Stops
 - Found by: [the check](../check-since-a5a6928b.md), on b2720791
+- Summary: After the logs had followed a jump of every clock, and every node was then killed, 47 sends failed for good as unknown within seconds, though a resend should have settled them
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - Status: open
 - Class: Stops
 - Found by: a tester (a model)
+- Summary: If a failover befalls a send that waits at a quota, it fails for good as unknown after 2 minutes, though its lane has been answering it
 
 ## How it showed
 

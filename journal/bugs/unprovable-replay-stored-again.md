@@ -3,6 +3,8 @@
 - Status: open
 - Class: Wrong answers
 - Found by: a model, as what is left of [renamed-replay-stored-again](renamed-replay-stored-again.md) and [expired-replay-stored-again](expired-replay-stored-again.md)
+- Summary: A named producer's replay of expired rows may be stored again, if its principal changed with no `alias`, or its name was dropped for room
+- Fix: argued
 
 ## How it shows
 

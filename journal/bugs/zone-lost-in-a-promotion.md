@@ -3,6 +3,8 @@
 - Status: open
 - Class: Stops
 - Found by: an independent review of c79de7e
+- Summary: After an election interrupts a promotion, a lost zone stops the log
+- Fix: argued
 
 ## How it showed
 

@@ -28,19 +28,13 @@ final class Project {
         .toList();
   }
 
-  static List<Path> bugPages() {
-    return under(file("journal/bugs"), 1).stream()
-        .filter(page -> Files.isRegularFile(page) && !page.endsWith("README.md"))
-        .toList();
-  }
-
   static List<Path> scriptsOfBugs() {
     return under(file("testing/repro"), 2).stream().filter(Files::isExecutable).toList();
   }
 
-  /** The pages at the root and in {@code docs}. */
+  /** The pages at the root and in {@code docs}, {@code bench} and {@code testing}. */
   static List<Path> manual() {
-    return Stream.of(ROOT, file("docs"))
+    return Stream.of(ROOT, file("docs"), file("bench"), file("testing"))
         .flatMap(folder -> under(folder, 1).stream())
         .filter(page -> page.toString().endsWith(".md"))
         .toList();
