@@ -21,6 +21,8 @@ Only the chosen ones were built.
 | Move one large replica | The rule on counts would move one back, perhaps the same |
 | **Exchange two followers** | Chosen. No count and no leader changes, and each exchange lowers the sum of squares, so they end |
 
+Lanes begin to move 7 s after the replicas, until the node leads three quarters of the mean traffic. If it stores under half of the mean, it then exchanges followers with fuller nodes.
+
 ## What it gains
 
 In the simulator, from three nodes to six (`GrowthTest`). Twelve lanes had all the traffic, and sixty none. The two rules on load were not measured apart.

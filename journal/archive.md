@@ -91,3 +91,13 @@ The aim is other keys' p99 within 5 ms of a run with no archive, and a lag of at
 Every run was overloaded, so they cannot show a difference of 5 ms. They do suggest a cost: in seed 2 the copiers took 122 s of CPU, beside the brokers' 166.
 In a new copier on three cores, the compiler took half of all CPU and starting a fifth. A warm one took half a core for about 190,000 small messages a second, from one lane.
 Repeat this on a quiet machine, with warm copiers on cores of their own. In seed 3 the faults, which follow the first split, seem to have come before the sale.
+
+## Expiry, names and bookmarks
+
+`archive expire` deletes a few minutes' manifests at a time, with their objects. If no copier has saved their named producers' numbers, it reads them first, and saves those.
+In format 6, copiers save the numbers under `names/` every 10 minutes, and a restore reads the messages since then, even those that it leaves out. With no such object it reads the whole archive.
+
+What expires during such a read comes from the archive. If that lacks it, as an old copy may, the read fails and passes nothing. An archive that has ended can be read only with `--offline`.
+A bookmark is refused by any archive but its own. One that was made without an archive is refused with one, if messages that it has yet to give may have expired before the archive began, or the archive may have older ones than it has given.
+Into a file, the bookmark passes a line once that is synced. A read that was killed may repeat its last 2 s of lines, and may have left [half a line](../docs/scripts.md#files-and-pipes).
+Into a pipe, it passes a run's lines when the run ends, once the reader has taken them all. If the reader has gone by then, the read fails. After that, or a kill, the whole run is repeated. It cannot know of a reader that fails later; [`consume --exec`](../docs/scripts.md) can.

@@ -68,3 +68,14 @@ Each of its producers has one send in flight. Closing a segment takes the loop 2
 
 **Not built:** one flat array for all producers, as the prototype had. A producer still has an object and two small arrays.
 A producer whose oldest outbox never empties confirms nothing new until it does. Such producers are fat, and so few.
+
+## The limits on memory
+
+At a limit, producers that are new to the log wait, and nothing is forgotten early.
+Known producers wait only at a quarter over the limit, and then only for a row that they have no room for.
+While the heap has room, one that confirms may still have 8 rows, or up to 64 if its oldest sends need them. So those can take a topic past a limit that you have lowered. With no room in the heap, its sends to any lane may wait.
+
+Besides each topic's limit, all topics share a third of the heap, divided equally among a node's replicas. By default that is 67 MiB for each log, or as little as half of that in a log with thousands of lanes.
+It is enough for 60 new producers a second, each with rows in 800 lanes. A quarter of it is set aside for the log's topics in equal shares, and beyond that the largest topic is refused first.
+
+A leader assumes that its followers have a heap of 600 MB. For more, give every node the same, larger `-Xmx`.

@@ -40,3 +40,12 @@ A review of 5e4459dc against the JDK, Linux and its libraries left 27 scripts. T
 | thousands of threads that wait for room | `WaitersTest` |
 | a topic or group that is created again | `RecreatedUnderLiveClientsIT` |
 | five voters | none: a log has three |
+
+## What is tested
+
+| what | how |
+| --- | --- |
+| the entry point | `ContainersIT` runs it as processes of user 7400, with the files that the Dockerfile copies and the variables that Compose 5.5 or Helm 4.2 renders. It founds a cluster, restarts it and reads its messages back |
+| the chart's objects | Kubernetes 1.34's API server, controllers and scheduler, with made-up machines and no kubelet: admission at the `restricted` level, placement by zone, the budget, and `roll` with a stand-in for `kubectl exec` |
+| the Dockerfile | `dockerfile-utils lint` |
+| not tested | building or pulling an image; any container; published ports; real volumes and cluster DNS; cert-manager |

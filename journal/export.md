@@ -26,3 +26,19 @@ One folder of 1.4 GB in the page cache, a heap of 48 MB (64 MB in the last colum
 | One message | 1.4 s | | |
 | 2 million of 150 bytes | 25 s | 8.8 s | 8.5 s |
 | 1,000 of 1 MB, binary | 61 s | 41 s | 13 s |
+
+## What each finding means
+
+| line | meaning | what to do |
+| --- | --- | --- |
+| `missing: ... no folder has a replica of log N, which was on nodes [...]` | None of these nodes held the lane | Add one of those nodes' folders |
+| `missing: ... is behind in log N` | The folder is older than the lane, or than its seal | Add another replica's folder |
+| `missing: ... files are damaged or gone` | A bad record costs that message. A bad index costs up to its segment | Add another replica's folder |
+| `missing: ... has a damaged replica` | The open segment cannot be read past a bad entry, or without its checkpoint | Add another replica's folder, or else use `--salvage` |
+| `missing: the lanes of positions ...` | No folder has metadata that is recent enough to name those lanes | Add any other node's folder |
+| `unproven: ... other replicas may have more` | The lane may have later messages, or children | Add a second replica, or check the last messages against their source |
+| `unproven: ... if a folder is an old copy` | An old copy passes for intact, and only the third replica could show that | Add it. Or add `--vouch`, if each folder is as its node last left it |
+| `note: ... may never have been acknowledged` | They were written, and the folders do not show whether they were committed. If one was not, it may also be in a later lane, under the same ID | Treat them as sends whose outcome is unknown |
+| `note: ... taken from a later leader's log` | A folder has other, uncommitted messages at those offsets | Nothing, unless the cluster has two histories |
+
+Status 3 is also given if all replicas end in a half-written entry, or a lone one has no open segment.

@@ -48,3 +48,26 @@ A refill starts only if all of it fits: half a replica is of no use, and would f
 
 Linux marks pages clean when their write-back fails, and reports the error once. The restarted process read them back, and its own fsync succeeded. With the simulated disk doing
 the same, a lone replica lost acknowledged entries at the next power cut. Recovery now drops each file from the page cache after syncing it. We did not try this on a failing device.
+
+## The exact rules
+
+Messages never take the last 256 MiB (`disk-reserve-bytes`), so groups can still commit progress, and topics can be deleted. [An archive](../docs/history.md#in-the-cluster) commits through a small topic, which may take a sixteenth of it.
+On Linux a node holds that reserve as a file with no name, which `df` counts and `du` does not. It gives the file up when the disk is nearly full, or a disk quota refuses a write.
+
+| what is full | what happens |
+| --- | --- |
+| one of a log's three disks | That replica falls behind, and the log runs on the other two. After 30 s it moves to a node with room, so adding nodes relieves a full cluster |
+| two of them | The log refuses writes, and goes on delivering |
+| one, while another replica is down | The full one catches up within its reserve, and fetches older segments once it has room |
+| the disk of a new replica | Nothing is copied unless all of it fits. After 30 s the replica is placed elsewhere |
+
+Even with no quota, one topic cannot fill a disk that others share. The topics of one owner count together.
+
+| a topic that | has its writes refused when it is |
+| --- | --- |
+| a group holds past its retention | four times the size of the free space |
+| is not the cluster's only one | eight times that size, and has then grown by an eighth of the free space |
+
+For a topic of over one segment, nine segments (576 MiB) do not count as free. They let a topic that retention trims grow back.
+
+At a principal's quota of stored bytes, each node takes 1 MiB more of archives' receipts.

@@ -76,3 +76,9 @@ The last of the four had that change. It gave up 33 messages short in a quiet la
 Credit is still shared equally, so a topic of 2,000 lanes needs dozens of copiers. Giving it to the slices that use it is the first thing to improve.
 
 The check's `mirrors` ran once, on four cores where it asks for five. It held H9, H10, H11 and H14, through 495 lanes at the source and 200 seals at the standby. **It broke B14:** 356 sends waited over 5 s, and up to 5.5 s in the fault, while the machine stalled.
+
+## What a copier holds and asks
+
+Copiers keep in memory where the standby's lanes ended at earlier times. If all are restarted, a group that works over a million messages of one lane behind is not moved until it has caught up to about there.
+
+In each round trip a copier takes at most 128 MB, shared equally among its lanes. Each copier opens a connection for each batch and log, and asks every log of both sites twice a second. After a lane has been quiet for half a second, it asks both sites once more before it copies. It has not been run on more than a few nodes.

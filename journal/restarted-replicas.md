@@ -21,3 +21,20 @@ identities are used only when a log moves to another node. The Spin model of res
 
 **The price** is the design's: a replica that restarts while a second is down waits for it, unless an operator vouches. Nobody
 can vouch for a disk that was found empty or damaged.
+
+## Words in the code
+
+[The manual](../docs/recovery.md#words) has those that an operator needs.
+
+| word | meaning |
+| --- | --- |
+| restart check | What a restarted replica does before it votes or serves. Health shows it as `waiting` |
+| witness, testimony | The other replicas are its witnesses. Each one's testimony is its Raft term and its last entry |
+| incarnation | The number of a node's disk. The controller admits one for each node, each higher than the last |
+| replica epoch | A number that a replica raises each time it joins its log, and that its witnesses record |
+| fence | To ignore all that a disk sends, because another has taken its place, or it is of another cluster |
+| pledge, bond | A pledge is a testimony that a replica leaves with the controller while a peer is down. Its bond is its saved promise not to work with that peer until the controller releases it |
+| stranger | A node that is not admitted, and whose metadata has a history that this node lacks. It is ignored until the controller decides which is right |
+| set aside | A node sets a replica's folder aside if it has the other history. It keeps the folder, and starts that replica afresh |
+
+Some damage looks like a power cut: a log that is cut short, or a hole in its last entries. That is safe while both witnesses answer. A vouch for such a disk can lose what was cut off, or for a hole, at most the disk's last acknowledged entry.

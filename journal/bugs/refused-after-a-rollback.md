@@ -30,7 +30,7 @@ So does a topic whose promotion, or the end of whose restore, the cluster has fo
 
 ## What is given up
 
-Only [an export](../../docs/export.md#when-there-are-two-histories) reads these. The node deletes nothing, stops with status 2, and says so.
+Only [an export](../../docs/recovery.md#when-there-are-two-histories) reads these. The node deletes nothing, stops with status 2, and says so.
 From format 6 it first has the controller commit that, and health [names the folder](../../docs/recovery.md#old-folders) until an operator dismisses it. Each case needs two changed disks.
 
 - A forgotten topic from before format 5, once the cluster has given out a higher ID, if lane numbers prove nothing. That is so once either side's starting lanes are gone, or the cluster has merged another history.

@@ -29,7 +29,7 @@ This page once argued that no rule for how X joins mends both cases. It had cons
 ## Limits
 
 An empty disk does not wait, since a wiped disk has no other to come back. So if a volume is left unmounted while T is behind, and L is lost before the empty disk has caught up, that volume counts as lost too.
-The same holds if L is lost after X has joined, with entries that no other replica has yet. Both need two changed disks. The log then says `lost data too` or names the node that it waits for, and [an export](../../docs/export.md#when-a-log-cannot-reopen) gives every message.
+The same holds if L is lost after X has joined, with entries that no other replica has yet. Both need two changed disks. The log then says `lost data too` or names the node that it waits for, and [an export](../../docs/recovery.md#when-a-log-cannot-reopen) gives every message.
 
 ## Cost
 
