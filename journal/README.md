@@ -34,6 +34,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The data path: frames, and who owns a buffer](data-path.md), and its targets beside every run
 - [Batch frames, and a node's cost for each message](batch-frames.md)
 - [Runs at full size](full-size-runs.md)
+- The manual's figures before 0.3.0: [on one machine](figures-before-0.3.0.md), and [at scale, real and simulated](scale-figures.md)
 - [A cost of CPU in the simulator](simulated-cpu.md), under which a lost zone fails there too
 - [Where the time goes](where-time-goes.md) on 90 brokers: a tail of slow machines, spent in producers
 - [A quiet message's packets and waits at full size](packets-and-waits.md), and TLS's handshakes there

@@ -6,7 +6,7 @@ In `./braid sim scale`, the controller of 1,000 brokers sent 313 MB to create a 
 
 ## What each change gains
 
-Single runs at 300 brokers, each on top of the one before. Bytes are exact. CPU is from a busy machine, where it varies by a fifth. [docs/scale.md](../docs/scale.md) has the present figures.
+Single runs at 300 brokers, each on top of the one before. Bytes are exact. CPU is from a busy machine, where it varies by a fifth. [scale-figures.md](scale-figures.md) has the later figures.
 
 | Change | Figure | Before | After |
 | --- | --- | --- | --- |

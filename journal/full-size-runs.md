@@ -183,7 +183,7 @@ Written before the machines were borrowed. With these, does the sale on 300 brok
 Eighteen brokers did not show the fault, so they cannot show its end. We expect 430 core-hours. If the sale is no better, we run it without TLS on the same machines, in place of the hard cases.
 
 ### The answer
-**No send failed in either workload, and both were safe. But writes still waited far over 5 s in both.** [scale.md](../docs/scale.md#on-300-brokers) has each aim beside its measurement. We kept the change, as 68314ebd.
+**No send failed in either workload, and both were safe. But writes still waited far over 5 s in both.** [scale-figures.md](scale-figures.md#on-300-brokers) has each aim beside its measurement. We kept the change, as 68314ebd.
 The sale, the skeleton and the hard cases ran once each, in that order, and cost 462 core-hours. The skeleton lost 74 answers and pages.
 
 | | f3377538 | with the change |

@@ -31,7 +31,7 @@ All of this ran on one machine, with three or four broker hosts and two load hos
 
 ## A thousand simulated brokers
 
-[The tables](../docs/scale.md#in-the-simulation) are of the code just before 624a8fb1, from before the budgets on seals and probes. With a worker for each broker, 6.4 GB were live once the workers had joined:
+[The tables](scale-figures.md#in-the-simulation) are of the code just before 624a8fb1, from before the budgets on seals and probes. With a worker for each broker, 6.4 GB were live once the workers had joined:
 
 | objects | count | the product |
 | --- | --- | --- |

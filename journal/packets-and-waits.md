@@ -92,5 +92,5 @@ In `SmallProducersTest`, a model of one such log, 4 to 21% of sends were saved u
 The rate is now judged against the log's smoothed load, and must be 8. None is paced.
 
 ## The five products
-[The totals that outgrow the cluster](../docs/scale.md#what-grows-as-a-product-of-two-sizes) are as they were. Four come of every node holding the whole directory, and one of every producer knowing each leader.
+[The totals that outgrow the cluster](scale-figures.md#what-grows-as-a-product-of-two-sizes) are as they were. Four come of every node holding the whole directory, and one of every producer knowing each leader.
 At 1,000 brokers the largest is 182 KB for each node, when a zone is replaced, and a first map is 21 KB. No encoding removes a product. That takes nodes that hold part of the directory, and producers that leave routing to their relays. Neither was built.

@@ -6,9 +6,9 @@ One merchant goes from 400 to 250,000 messages a second in 3 s. **The number** i
 keys, and the promise is under 50 ms. Over five seeds it was **21, 25, 64, 18 and 19 ms**, with every write synced. The 64 met a stall of the machine's one disk.
 Salted Kafka, with no sync and a tenth of the producers, gave 99 ms on the same VM. Braid [before tuning](baseline.md) took seconds.
 
-[Benchmarking](../bench/README.md) defines the figures, [runs.txt](../docs/performance/runs.txt) has every run, and [the journal](runs.md) says what went wrong in each bad one.
+[Benchmarking](../bench/README.md) defines the figures, [runs.txt](round-one/runs.txt) has every run, and [the journal](runs.md) says what went wrong in each bad one.
 
-![The flash sale, second by second](../docs/performance/flash-sale.svg)
+![The flash sale, second by second](round-one/flash-sale.svg)
 
 The sale starts at 5 s, and one seal makes 53 lanes of 40. That second's p99 is 13 to 15 ms, and carrying 280,000 a second for the next 20 s costs a little more.
 
@@ -64,7 +64,7 @@ Seeds 1 to 5 of earlier code, on other VMs. Of those 34 runs, all were safe, non
 | | `hot_recovered_s` | at most 2 | 0.5 | 43 | **missed** in the same one |
 | | lanes at the peak; all ended with 40 | at most 100 | 53 | 95 | met |
 
-![The harder workloads, second by second](../docs/performance/hard-cases.svg)
+![The harder workloads, second by second](round-one/hard-cases.svg)
 
 The misses are mostly the one second of a sudden event: a cliff, a crowd that wakes, a node that fails. The hot key's own p99 was 41 to 50 ms throughout a sale, since its sends
 could linger twice (it is now 34 to 39), and `hot_recovered_s` counts to the last second over 50. We did not trace `slow-drain`'s 311 ms or `split-storm`'s 129.
@@ -80,7 +80,7 @@ could linger twice (it is now 34 to 39), and `hot_recovered_s` counts to the las
 | in a sale with ZGC | under 50 | 43 | met |
 
 The idle node was on a busy VM. The rest are single runs of older code. A ceiling was found with 8 s of `steady`, to within 20%; with fsync, all of Kafka's 120 replicas share one disk.
-See also [the cost of a message](cost-of-a-message.md), and for many machines, [scale](../docs/scale.md).
+See also [the cost of a message](cost-of-a-message.md), and for many machines, [scale](scale-figures.md).
 
 ## Beside Kafka
 Braid's rows are medians of five, and each has Kafka's from the same kind of VM below it. CPU is in seconds per million messages, and delivery in a sale is that of the hot key's lane-mates.

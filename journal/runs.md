@@ -1,6 +1,6 @@
 # The measured runs
 
-The story behind [the runs of round one](runs-round-one.md). [runs.txt](../docs/performance/runs.txt) has every run's figures.
+The story behind [the runs of round one](runs-round-one.md). [runs.txt](round-one/runs.txt) has every run's figures.
 A run is named by its VM and its turn there: H2 was the second on H. Each VM was fresh, and we did not touch its memory first.
 
 | VM | commit | runs | crowded |
@@ -94,7 +94,7 @@ A ceiling is found with 8 s of `steady` and 400 producers, to within 20%. Braid'
 `kafka-salted` failed 42,426 on a crowded host, and 60,000 by 64 ms alone. With fsync, all of Kafka's 120 replicas share one disk.
 
 A sale with [TLS](security.md#what-tls-costs-a-message) cost a fifth more CPU and gave 82 ms (F8), and one with ZGC gave 43 (G5). `generator`, at 400,000 a second,
-then gave 96 ms (G2). See also [the cost of a message](cost-of-a-message.md), and for many machines, [scale](../docs/scale.md).
+then gave 96 ms (G2). See also [the cost of a message](cost-of-a-message.md), and for many machines, [scale](scale-figures.md).
 
 In older runs, on a crowded host, `kafka-salted` gave 244, 239 and 180 ms in the sale (K1 to K3). Its median delivery p50 and p99 were 53 and 166 ms,
 its CPU 45 s per million, and its generator's lag 6.7, 4.5 and 3.0 ms.

@@ -1,6 +1,6 @@
 # What grows with the cluster
 
-The figures are in [docs/scale.md](../docs/scale.md). This is how they came about.
+The figures are in [scale-figures.md](scale-figures.md). This is how they came about.
 
 ## Found by the survey
 `./braid sim scale` times one machine's tasks and counts its bytes, at several sizes. Before and after, at 100 and 300 brokers:

@@ -51,7 +51,7 @@ Short calls cost the sale something: with long calls its workers did 91% of thei
 
 ## On real processes
 
-`sale-beyond-the-ledger` and `flash-sale` [ran once each](../docs/performance.md#beside-the-last-release), in turn with fb4bf858. In the first, other keys' worst second fell from 10.6 s to 68 ms: 24 for lane-mates, 68 for the largest other key, and 60 for new neighbours.
+`sale-beyond-the-ledger` and `flash-sale` [ran once each](figures-before-0.3.0.md#beside-the-last-release), in turn with fb4bf858. In the first, other keys' worst second fell from 10.6 s to 68 ms: 24 for lane-mates, 68 for the largest other key, and 60 for new neighbours.
 **That misses 50 ms, in one second of the ramp.** There the late messages spent 47 ms before their leader read them, and 8 in the worker, so what is left is the node's queue, and not the ledger's. Every other second was under 35 ms.
 `real-ledger`, `failover-at-peak` and `oversized-sale` have not run on this design.
 

@@ -39,5 +39,5 @@ With TLS, a frozen relay is replaced after 3 s, and not 1. Sends go by other rel
 
 ## Test
 
-Cannot be tested: it takes 300 brokers, 20,000 producers and 1.5 million messages a second, on some 400 machines. `workloads/tallyway.yaml` is that run, and [scale.md](../../docs/scale.md) has its figures.
+Cannot be tested: it takes 300 brokers, 20,000 producers and 1.5 million messages a second, on some 400 machines. `workloads/tallyway.yaml` is that run, and [the manual](../../docs/performance.md#on-300-brokers) has its figures.
 A smaller test would have to model a cause, and those that remain are untraced. The simulator has no TLS handshakes, and did not show the waits on 96 nodes. On one machine the run would fail for want of CPU, with or without this bug.

@@ -1,4 +1,6 @@
-# Scale
+# The figures at scale before 0.3.0
+
+This was the manual's page until 0.3.0. [Performance](../docs/performance.md#on-300-brokers) has the latest run.
 
 **At Tallyway's full size Braid is safe, and no send failed, but it misses its promises of time.** On 300 brokers of 4 cores, with TLS, no saved message was lost, stored twice or delivered out of order.
 Other keys' typical p99 was 99 ms, against the 50 of promise 6. Writes waited up to 18 s after a cold start at the full load, and up to 44 s when a zone was lost in three sales, against the 5 s of promise 5.
@@ -38,11 +40,11 @@ The code was that of 68314ebd, without its last changes to archives, mirrors, br
 
 In a longer run, some sends might have reached their deadline of 60 s. The generator itself lagged by 16 ms, where 5 is allowed, and up to 69% of a machine's time was stolen.
 More cores, and a load that rises gradually, should help; neither was measured.
-On 90 brokers, fb4bf858's longest writes in two runs were 23.7 and 16.4 s. With fair relays, [one run](../journal/fair-senders.md#on-90-brokers) on other machines was safe, and its longest recorded write was 7.9 s.
+On 90 brokers, fb4bf858's longest writes in two runs were 23.7 and 16.4 s. With fair relays, [one run](fair-senders.md#on-90-brokers) on other machines was safe, and its longest recorded write was 7.9 s.
 
-[benchmarking.md](../bench/README.md#at-full-size) has the commands. The journal has [the earlier runs and the evidence](../journal/full-size-runs.md), and [runs on 18 brokers](../journal/eighteen-brokers.md) with the same load on each. There the typical p99 was 56 to 58 ms with TLS, against the skeleton's 38 to 41.
+[benchmarking.md](../bench/README.md#at-full-size) has the commands. The journal has [the earlier runs and the evidence](full-size-runs.md), and [runs on 18 brokers](eighteen-brokers.md) with the same load on each. There the typical p99 was 56 to 58 ms with TLS, against the skeleton's 38 to 41.
 
-No run has lasted five minutes. [Sizing](install.md#a-day-of-15-million-a-second) extrapolates to a day's retention.
+No run has lasted five minutes. [Sizing](../docs/install.md#a-day-of-15-million-a-second) extrapolates to a day's retention.
 
 ## Short of packets
 `./braid sim crowd CASE --seed 1,2,3` simulates 30 brokers, 667 producers and 34 workers, at 50,000 messages a second. Each machine has a budget of packets, which TCP's acknowledgements use too.
@@ -65,14 +67,14 @@ These are runs of d522aacf on seeds 401 to 410, on which nothing was tuned. Time
 
 Under double load a message cost 3.80 to 3.97 packets, against 4.90 to 4.98 before it. The one run of `slow-broker`, at 88570cf8, had a write of 5.9 s.
 
-In `double-load` the clients' machines fill first. Where the brokers fill first (`--load-packets 80000 --broker-packets 13000`), [earlier code](../journal/collapse.md#where-every-broker-is-full) caught up on three seeds of three, with no write over 3 s. On two of them a message cost up to 3% more packets than before.
+In `double-load` the clients' machines fill first. Where the brokers fill first (`--load-packets 80000 --broker-packets 13000`), [earlier code](collapse.md#where-every-broker-is-full) caught up on three seeds of three, with no write over 3 s. On two of them a message cost up to 3% more packets than before.
 
-Two more cases have been run on fewer seeds, which [the journal](../journal/full-size-runs.md#before-the-second-run) lists. `hard-cases` is the like of `workloads/tallyway-hard-cases.yaml`: three sales, in which 60% of the producers wake with old maps, and then a lost zone.
+Two more cases have been run on fewer seeds, which [the journal](full-size-runs.md#before-the-second-run) lists. `hard-cases` is the like of `workloads/tallyway-hard-cases.yaml`: three sales, in which 60% of the producers wake with old maps, and then a lost zone.
 In `stalling-broker`, one machine loses a quarter of its time in stalls of 20 ms.
-`full-load` gives each broker its load at full size. With `--counts` it shows [each kind of packet, and each wait](../journal/packets-and-waits.md).
+`full-load` gives each broker its load at full size. With `--counts` it shows [each kind of packet, and each wait](packets-and-waits.md).
 
 Those cases have no cost of CPU, and so do not predict the delays with TLS above. `slow-machines` is `hard-cases` on brokers whose loops pay for each frame, byte and handshake, and lose a tenth to a half of their time (`--cpu`).
-On three seeds, with relays a little bolder than today's, its longest write was 3.7 to 4.3 s. The journal has [the fit](../journal/simulated-cpu.md) and [the runs](../journal/fair-senders.md).
+On three seeds, with relays a little bolder than today's, its longest write was 3.7 to 4.3 s. The journal has [the fit](simulated-cpu.md) and [the runs](fair-senders.md).
 `few-slow-machines` is the same story on 12 brokers (`--brokers`). It takes about a minute.
 
 The model has no real message sizes and no queue that drops. One sick broker weighs ten times what it does among 300.
@@ -125,4 +127,4 @@ The same command lists each kind of frame that outgrows the cluster. These are t
 | a zone is lost | `PassOn` | 67 | 486 | 4,795 | 1.9 | nodes × lost leaders |
 | its replicas are replaced | `PassOn` | 1,906 | 16,791 | 182,119 | 2.0 | nodes × lost replicas |
 
-Every node holds the whole directory, and every producer knows each node and leader, so these sums are products. The nodes share the sending. Only the updates in forming come mostly from one machine, the controller. [The journal](../journal/cheaper-controller.md) has what each change gained.
+Every node holds the whole directory, and every producer knows each node and leader, so these sums are products. The nodes share the sending. Only the updates in forming come mostly from one machine, the controller. [The journal](cheaper-controller.md) has what each change gained.
