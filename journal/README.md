@@ -123,6 +123,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Pacing a sale that is too large](pacing.md), and why a rate that follows delay lost
 - [Overload must not feed itself](overload.md), and [being late must add no load](collapse.md): the collapse at 300 brokers
 - [Shedding on the delay that producers see](delay.md)
+- [The feedback loops of 0.3.0](loops.md), with their thresholds and tests
 - [Turning rules off](ablation.md): which of them does the scorecard miss?
 - [Merging](merging.md): one seal across logs, by two-phase commit
 - [A broker that is full, though no lane is](relief.md)
