@@ -40,3 +40,10 @@ Each cell is one run, and gives messages a second and the bridge's CPU for each.
 
 A signal from outside seldom lands between a lease's last check and the write to Kafka. So `BridgeIT` gives the bridge a Kafka interceptor that stops its own process there.
 Its successor copies three messages of that order across a split. The first then arrives again behind them, and the guide's reader drops it.
+
+## Details that the manual leaves out
+
+- The group is `bridge.TOPIC.ID.PARTITIONS`, after the name, the ID and the first count of partitions of Kafka's topic. It ends in `-by-key` with that option.
+- A bridge has up to 8,192 sub-keys in flight. One that Kafka has not answered for 3 s leaves its slices to the others, until it is answered.
+- One whose topic is deleted ends within about a second, unless it is frozen.
+- In `--kafka-config` it refuses `transactional.id`, any `acks` but `all`, and a name that Kafka does not know, unless that may be a configured plug-in's.

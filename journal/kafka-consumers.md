@@ -48,3 +48,16 @@ A commit replaces the group's slices in a partition with one that has no worker.
 
 CI runs Java's 4.4.0 and librdkafka 2.0.2. Once, by hand, Flink 2.2 with checkpoints and the ledger on librdkafka 2.14.1 each read 6,000 messages in order, while one node was frozen and another killed. Flink's commits showed as lag.
 [Later runs](kafka-groups.md#clients) added Sarama, Spring, Connect, and a Flink job that is restored from a checkpoint.
+
+## The cost
+
+`READERS=1 testing/kafka-tests/cost 256:2000` sends 2,000 messages a second to three nodes. It reads them in turn with a worker, with Java's consumer from a copy in 64 partitions, and with the same consumer from one Kafka broker behind [the bridge](../docs/bridge.md). The copy has [costs of its own](../docs/partitions.md#what-it-costs).
+**All of it ran on three cores of a shared machine,** which it nearly filled, so these three runs of 5 s are rough. At so low a rate, most of the CPU is a fixed cost. The readers' own is left out.
+
+| reader | median from send to read, ms | p99, ms | the nodes' CPU for a message, µs | the copier's, the bridge's and Kafka's together, µs |
+| --- | --- | --- | --- | --- |
+| a worker | 4.9; 4.7; 4.4 | 13; 12; 12 | 673; 691; 671 | 50; 78; 34, all idle |
+| a consumer of the copy | 26; 29; 26 | 50; 53; 62 | 776; 823; 777 | 140; 138; 129 |
+| a consumer behind the bridge | 9.5; 8.9; 9.1 | 26; 32; 40 | 585; 574; 563 | 491; 473; 398 |
+
+That Kafka broker has no replicas and syncs nothing, while the copy is synced on three nodes.

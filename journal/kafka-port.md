@@ -67,6 +67,7 @@ Jazzer ran 630,000 streams, 880,000 requests and 1,180,000 batches without a fin
 
 ## The cost
 
+`testing/kafka-tests/cost` sends from three Java producers to three nodes without TLS, natively and through the port in turn, with `linger.ms=0`. Each run took 5 s, on three cores of a shared machine whose load was 37 on 32 cores.
 The aim was under 10 ms more, and under twice the native CPU. The medians and the CPU meet it. The p99 missed it in three runs of twelve: twice by far at 300 a second, and once by 2 ms at 20,000.
 The machine was shared, and those were not traced. The CPU is the nodes' whole, so at low rates it is mostly that of their commits.
 
