@@ -52,3 +52,10 @@ One node and the client shared three cores of a busy machine. The topic had 500,
 
 The command asks the leaders for each group's lag, and then deletes. A message may come between the two. Closing that gap needs every log to stop the topic's writes first, and to start them again on a refusal, which is a lot for a guard against a mistyped name.
 Two founders keep one copy, and look like a replicated cluster, so they need `--unreplicated`. One node does not look like one, and needs no flag.
+
+## Details that the manual leaves out
+
+- `produce` refuses input whose only line ends are carriage returns. A range of saved lines in its report may include blank ones.
+- A program under `--exec` whose answers take over a second is sent fewer messages, down to one. Once a message has ended it twice, the backlog of that lane goes first at each start, for up to 30 s.
+- A file's or a pipe's lines are committed in batches of up to 128. To find half a line, `consume` needs the right to read its file.
+- If a pipe's reader goes, `consume` ends with 1, and what was left in the pipe is delivered again. A reader that stops reading keeps its slices for 128 times `--handler-timeout`.

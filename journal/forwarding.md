@@ -89,6 +89,11 @@ Our reading, which was not traced: small outputs gain because the handler does n
 
 Not measured: a full-size sale, how near the limits of the disk this is, and what a slow call costs its overtakers. `ForwardingTest` shows only that they wait for it.
 
+## What waits, and where
+
+An output waits in its worker until every earlier message of its slice is handled. So with `concurrency`, a slow call delays the outputs of the calls that overtake it, for up to `handlerTimeout`. If the slice then changes hands, those are called again.
+If a topic refuses outputs, each log holds about 2 MiB of the group's, and each worker up to half of its `bufferBytes`. Committed outputs outlive their worker, a seek, their group and their input's topic. A sealed lane's children wait for its outputs.
+
 ## Wrong guesses
 
 - The design missed that a report of a failure counts as progress up to its message. It now waits behind the outputs before it.

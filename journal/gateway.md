@@ -61,8 +61,40 @@ so the search began at 2^63 and doubled its way down, in over 50 calls for each 
 
 A quarter of the heap was first the whole limit. But gRPC keeps half-read requests in direct memory, of which a node has 256 MiB whatever its heap. The limit is now also half of that.
 
-The cost is in [the manual](../docs/grpc.md#cost). The aim was under 10 ms and under twice the CPU. Medians meet both. At 1 MB the p99 is 8 to 15 ms above Java's, which misses it.
+## The cost
+
+`bench/gateway/run` gives one producer and one worker in each language the same steady load, in turn, on three local nodes. Java uses the native port.
+These are medians of the three rounds of `bench/gateway/run 3 5`, without TLS. The nodes and the client had three cores of a **busy, shared machine**, so the latencies are rough.
+Times are in ms, and include the client's own. CPU is all that the three nodes used.
+
+| load | client | receipt, p50 and p99 | delivery, p50 and p99 | delivery p99, worst round | CPU for a message |
+| --- | --- | --- | --- | --- | --- |
+| 20 bytes, 5,000/s | Java | 5.2, 8.5 | 5.3, 8.7 | 23 | 220 µs |
+| | Python | 8.0, 34 | 7.9, 18 | 48 | 271 µs |
+| | TypeScript | 6.1, 14 | 6.1, 14 | 23 | 258 µs |
+| 10 KB, 500/s | Java | 3.3, 11 | 3.5, 12 | 21 | 2.1 ms |
+| | Python | 4.2, 9.7 | 4.4, 11 | 43 | 2.5 ms |
+| | TypeScript | 3.0, 8.5 | 3.1, 9.1 | 92 | 2.1 ms |
+| 1 MB, 10/s | Java | 6.6, 14 | 8.0, 19 | 123 | 29 ms |
+| | Python | 13, 22 | 18, 30 | 160 | 40 ms |
+| | TypeScript | 13, 27 | 16, 33 | 33 | 39 ms |
+
+One round of `bench/gateway/run 1 3 20@50000 10000@4000` gave heavier loads to the same cores. Each cell is the delivery p50, and the CPU for a message.
+
+| load | Java | Python | TypeScript |
+| --- | --- | --- | --- |
+| 20 bytes, 50,000/s | 7.8 ms, 30 µs | 3.4 s, since it fell behind; 67 µs | 18 ms, 29 µs |
+| 10 KB, 4,000/s | 6.3 ms, 359 µs | 130 ms, 495 µs | 20 ms, 414 µs |
+
+The aim was under 10 ms and under twice the CPU. Medians meet both. At 1 MB the p99 is 8 to 15 ms above Java's, which misses it.
 At these light loads most of the nodes' CPU goes on syncs and replication, which flatters the ratio. Under the heavier loads both clients missed the 10 ms, and one Python process could not both send and handle 50,000 a second.
+
+## Its memory
+
+A principal's producers have one account in that memory, and its workers another. An account may hold twice what is free, so a lone one gets two thirds.
+A stream costs 32 KiB, and then what it holds: records without receipts, or twice the pages read ahead, and any outputs that are not committed. By default that is room for about 2,700 idle streams of one principal. A worker has two or four more streams while it is vouched for.
+A group's pages leave room for other groups', and a topic's records for other topics'. When an account is full, producers are slowed, pages wait at their leaders, and new streams get `RESOURCE_EXHAUSTED`, on which clients try the next gateway.
+The whole limit shrinks when the node's state needs the heap. The gateway's threads also run its TLS handshakes, and take sockets in turn, not principals.
 
 ## What is left
 

@@ -52,3 +52,46 @@ The filter fills with age. That costs time and never an answer, and only in topi
 The search commits what it finds as inferred watermarks, so the usual checks then judge the replay. If a lane retains none of the name's rows, [nothing can](bugs/unprovable-replay-stored-again.md), and health says so. A false hit of the filter is reported too.
 
 **What is left.** Once the name has stored a row in a log, that log takes its watermarks for whole. A lane that arrives from another log that had dropped the name is read only if it comes within a minute, under the same leader.
+
+## The rules in full
+
+This is how 0.3.0 behaves. [The manual](../docs/named-producers.md) has what a user must do.
+
+### Namesakes
+
+Without an alias, a log compares a row with those of the name's *namesakes*: other principals' producers of the same name and topic. It makes no difference whether they may still produce.
+
+| a namesake has passed the row's number, and | the row |
+| --- | --- |
+| stored that very message under it | fails as unknown, and the error names the remedy. So copies under two principals store nothing twice: whichever is second stops |
+| stored another message under it, or none | is stored. The two are different producers, and that log compares them no more |
+| its row has expired, or is not found in time | waits 3 s, and fails if another of the name's rows proves equal by then. A namesake's last row can always be compared. Otherwise it is stored, and [reported](../docs/named-producers.md#possible-second-copies) |
+
+So nobody can stop a producer just by taking its name: it takes an equal row. If two different producers share one, and the first row that a log compares is equal in both, turn the check off with `alias checkout checkout payments`. Do not rename either while it has unconfirmed rows.
+A row that a principal stored under its own name before it had an alias is [unproved](../docs/named-producers.md#unproved-rows) afterwards.
+
+These replays are neither refused nor reported, so they need the alias:
+
+- Before `cluster upgrade`: a send that another node relays, and copies under two principals once their log has changed its leader.
+- Copies that had both been storing in a log before that upgrade.
+- A namesake whose principal lost its rule before that upgrade, or is not among its topic's first 64.
+- Namesakes that had never written to the same log until a seal brought them together, if the second had by then written on both sides of the row's position.
+
+The metric `braid_doubtful_appends_total` counts the rows that are stored in doubt.
+
+### Spare names
+
+In [format 5](../docs/upgrades.md), a log also keeps the names that have been silent for 7 days, and those that it finds in a mirror's or a restore's messages. So a replay stores nothing twice after a silence. A planned switch carries them to a site in format 5.
+The same holds after a forced promotion or a restore. In format 6, copiers also carry the source's names and principals, so rows that had expired there are [unproved](../docs/named-producers.md#unproved-rows), and are not stored again. That needs both clusters in format 6, and a copier of this release that has caught up once.
+
+They count towards no principal's limit, and have half of the room that other names leave: up to about 40,000 in a log, on nodes with three replicas each. Beyond that, the topic with most loses its oldest. Copied messages of Kafka and unnamed gRPC producers take that room too.
+A log keeps a filter of the names that it has dropped, which takes 256 KiB. If one comes back, its sends wait while the log reads the topic's lanes for its rows. So do those of a few new names in that topic: one in 65 once the log has dropped 200,000, and most once it has dropped two million.
+A row is stored again, under the same ID, if its name was dropped and the row has expired too. That is [reported](../docs/named-producers.md#possible-second-copies). It is not for one whose name was dropped before format 6, or whose last message was stored or copied in format 4.
+
+### Room for names
+
+- A name takes about 210 bytes of heap in each log that has had a lane with its messages, and 48 more for each further lane of that log in which it has sends in flight. That counts as deduplication state.
+- A principal may have about 63,000 names in a log, over all topics, on nodes with three replicas each. Giving every node an `-Xmx` of 1.2 GiB or more makes that 120,000. Every eight names of other principals lower that by three.
+  At the limit the principal's new names wait, and fail at their deadlines. `braid_refused_name_appends_total` counts those refusals. So reuse names, and do not make one for each process.
+- After a seal, a child in another log fetches its parent's names, at up to a million a second from each log. Named sends to the positions that changed logs wait until then, and need the parent's log to have a leader. No other send waits.
+- Seals may bring a principal to twice its limit in a log. Beyond that, its named sends to the keys that arrived last wait until some of its names expire, a topic of its is deleted, or the nodes get more heap.

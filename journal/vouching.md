@@ -56,6 +56,13 @@ So a starved worker need do nothing. Two vouchers start, even at one address, an
 TypeScript's vouchers run on the thread that already carried its streams. Python has no thread outside its lock, so they run in a child process, the *watchdog*, which all of a process's workers share.
 It reads plans from a pipe, and ends when that closes. It has [a twin](bugs/killed-watchdog-overlaps-a-call.md), which the costs below do not count. So it dies with its worker, and a lost zone's slices move after one lease, as before. On Linux it does not vouch for a process that has been stopped by a signal.
 
+### Python's two children
+
+While a process has workers, it runs a child and that child's twin, with the same interpreter and `sys.path`. Either keeps their calls' messages if a gateway fails, whatever holds the lock. One that is killed, or has been frozen for 2 s, is replaced once the lock is free, and before another call begins. On Windows there is no twin, and a frozen child is not replaced.
+**If both are killed during a call, Linux kills your process too,** so that no other worker's call overlaps it. A container's first process (PID 1) exits with status 60 instead, through the signal `SIGRTMAX-4`: do not use that signal there.
+On other systems, or if one is frozen and the other fails before it has been replaced, the worker counts as failed. If Python is embedded or frozen, name an interpreter that can import `braid` with `multiprocessing.set_executable`.
+A call that keeps Python's lock, or blocks Node's event loop, is vouched for though nothing has failed. Two streams, or four in Python, then tell every node of its worker four times a second.
+
 ### Cost
 
 - The watchdog takes 32 MB resident, of which 22 MB are its own share. A worker's first call came after about 0.3 s, and after 0.12 s at best without it.
