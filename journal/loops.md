@@ -31,7 +31,7 @@ So the manual now gives principles, and the code has the numbers. This is the li
 ### Balancing by room
 
 With ten logs or more, and in format 6, the controller also places work by how full each node's loop is ([why](balance.md)). It does not wait for a delay.
-**A lost zone can still hold a write for over 5 s** ([the runs](../docs/performance.md)). The price and thresholds come from the simulator.
+**A lost zone can still hold a write for over 5 s** ([the runs](scale-figures.md)). The price and thresholds come from the simulator.
 
 A loop's *fullness* is the share of time in which it was not idle, so it counts waiting for a core and time that the host steals (`Loop.busyNanos`). A node is as full as the fullest of its loop, its fronts and its logs' threads. Each heartbeat reports that over 1 s and over 8 s.
 
@@ -146,7 +146,7 @@ A silent relay then has 3 s to answer, and not 1, while sends go by others.
 
 No copy of a send goes by a connection that may still hold one. No delay makes a worker send more statuses. In a cluster of 16 nodes or more, a worker whose lease is late asks four nodes who leads that log, once in 0.7 s.
 
-See `ProducerBudgetTest` and `CollapseTest`, and judge a change with [`./braid sim crowd`](../docs/performance.md).
+See `ProducerBudgetTest` and `CollapseTest`, and judge a change with [`./braid sim crowd`](../bench/README.md#in-the-simulator).
 
 ### A node's budgets
 

@@ -32,9 +32,10 @@ final class Project {
     return under(file("testing/repro"), 2).stream().filter(Files::isExecutable).toList();
   }
 
-  /** The pages at the root and in {@code docs}, {@code bench} and {@code testing}. */
+  /** The manual's pages, and the references that are kept beside the code. */
   static List<Path> manual() {
-    return Stream.of(ROOT, file("docs"), file("bench"), file("testing"))
+    return Stream.of(".", "docs", "bench", "testing", "modules/protocol", "modules/kafka")
+        .map(Project::file)
         .flatMap(folder -> under(folder, 1).stream())
         .filter(page -> page.toString().endsWith(".md"))
         .toList();
