@@ -36,7 +36,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Runs at full size](full-size-runs.md)
 - The manual's figures before 0.3.0: [on one machine](figures-before-0.3.0.md), and [at scale, real and simulated](scale-figures.md)
 - [A cost of CPU in the simulator](simulated-cpu.md), under which a lost zone fails there too
-- [Where the time goes](where-time-goes.md) on 90 brokers: a tail of slow machines, spent in producers
+- [Where the time goes](where-time-goes.md) on 300 brokers and on 90: a tail of slow machines, spent in producers
 - [A quiet message's packets and waits at full size](packets-and-waits.md), and TLS's handshakes there
 - [Eighteen brokers, each with its full load](eighteen-brokers.md): BBR, naps and ticks are not what makes the tail
 - [The loop works its own sockets](loop-sockets.md)

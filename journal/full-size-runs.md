@@ -215,3 +215,24 @@ On one machine, with TLS, 6 brokers and 133 producers of 2 connections each, a l
 Where does the time go at the full size, now that relays are fair, logs are placed by room and a node has front loops? Do the cold start's 18 s and the lost zone's 44 s remain?
 On 90 brokers the longest write in the hard cases fell from 26.9 s to 13.0, which still misses 5 s. But 90 brokers have neither 20,000 producers nor a zone of a hundred nodes, and [the table of time](where-time-goes.md) has never been made at the full size.
 We run the sale with the sampler, the skeleton and the hard cases once each, and expect 470 core-hours.
+
+### The answer
+**Both workloads were safe, no send failed, and the lost zone's backlog now clears. But writes still waited far over 5 s in both.** The code was 158a1e0a, and the machines cost 436 core-hours, of which 144 went in starting them.
+
+| | the aim | 68314ebd | **158a1e0a** |
+| --- | --- | --- | --- |
+| the sale: longest write, in the cold start; after it | 5 s | 18.3 s; 1.2 s | **13.5 s**; 1.9 s |
+| other keys' p99: a typical second; the worst | 1.25 times the skeleton's | 99 ms; 332 ms | 158 ms; 578 ms |
+| the skeleton's | | 55 ms; 173 ms | 218 ms; 1,014 ms |
+| the hard cases: longest write | 5 s | 44.5 s, until the load ended | **18.4 s** |
+| … of a key outside the sales, after the warm-up | 5 s | | **12.5 s** |
+| other keys' p99: a typical second; the worst | | 3.1 s; 24 s | 377 ms; 13 s |
+| most sends waiting, in the progress lines | | 3.6 million | 2.4 million |
+| most open files on a broker, in the sale | | 5,956 | 4,282 |
+
+The two columns are from different machines, and each is one run. The skeleton's tail differs fourfold between them, so only the large changes mean anything.
+
+The zone died at 30 s. By 36 s the cluster was saving more than was asked of it, and the backlog had fallen under 300,000 by 46 s. Meanwhile the slowest 1% of deliveries aged by a second each second, to 20 s, and were quick again by 55 s, five seconds after the zone's return.
+So some lanes stood still or crawled while most caught up. Sampled messages over 500 ms spent 859 ms in their producers, 183 in the network and 160 at the gate, and under 50 in queue and commit. We did not trace which lanes those were.
+
+The generator lagged by 8 ms in the hard cases, where 5 is allowed, and the worst machine had 69% of its time stolen. [`trials/where-time-goes`](trials/where-time-goes) has the summaries.

@@ -3,7 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: an independent review of c79de7e
-- Summary: On 300 brokers with TLS, other keys' p99 was twice the 50 ms promised, and writes waited 18 s after a cold start. In several sales with a lost zone they waited 44 s, and 13 s in a later run on 90 brokers
+- Summary: On 300 noisy brokers with TLS, other keys' p99 was three times the 50 ms promised. Writes waited 13.5 s after a cold start, and 18 s in several sales with a lost zone
 - Fix: tried
 
 ## How it showed
