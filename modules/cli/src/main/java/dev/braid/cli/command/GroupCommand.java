@@ -139,7 +139,7 @@ final class GroupCommand {
   void pass(
       @Parameters(paramLabel = "TOPIC") String topic,
       @Parameters(paramLabel = "GROUP") String group,
-      @Option(names = "--off", description = "Passes no more lanes. Those passed so far stay so.")
+      @Option(names = "--off", description = "Makes children wait again, even for a passed lane.")
           boolean off,
       @Mixin ClusterOptions cluster) {
     cluster.change(
