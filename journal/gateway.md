@@ -91,7 +91,7 @@ At these light loads most of the nodes' CPU goes on syncs and replication, which
 
 ## Its memory
 
-A principal's producers have one account in that memory, and its workers another. An account may hold twice what is free, so a lone one gets two thirds.
+A principal's producers have one account in [the gateway's memory](../docs/grpc.md#limits), and its workers another. An account may hold twice what is free, so a lone one gets two thirds.
 A stream costs 32 KiB, and then what it holds: records without receipts, or twice the pages read ahead, and any outputs that are not committed. By default that is room for about 2,700 idle streams of one principal. A worker has two or four more streams while it is vouched for.
 A group's pages leave room for other groups', and a topic's records for other topics'. When an account is full, producers are slowed, pages wait at their leaders, and new streams get `RESOURCE_EXHAUSTED`, on which clients try the next gateway.
 The whole limit shrinks when the node's state needs the heap. The gateway's threads also run its TLS handshakes, and take sockets in turn, not principals.

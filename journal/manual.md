@@ -19,6 +19,19 @@
 | No counts | A reader could not tell three bugs from thirty |
 | **Round counts, checked to within three, and the worst bugs by name** | Chosen |
 
+## The programmer's and contributor's pages, for 0.3.0
+
+They went from 32,400 words to about 16,200. Most of that was moved, and not deleted: the frames to [a generated reference](../modules/protocol/FRAMES.md), the Kafka ports' exact limits to [theirs](../modules/kafka/README.md), [the loops' thresholds](loops.md), and the figures of cost and the rare cases to this journal's pages.
+The architecture's three paths were also followed through the code. Every class and method that it named existed, but these statements were false or incomplete:
+
+- A node with six cores has loops for its logs only if it also has 512 MiB of heap, and the controller's replica never leaves the node's loop.
+- Its list of other threads lacked those that write and sync the disk, the one that accepts, and those of the HTTP port and the gateways.
+- A node that has just started does get a log, if a leader must go and has no better choice.
+- A relaxed group reads a child before it has finished the whole parent.
+- A split asks logs that are drawn at random from the quiet ones, and then places each child by its node's work.
+- An entry holds about 1 MB at most, and not all that has been admitted. A backlog's pages do not come from memory.
+- It had no path of a restart, and left out the package `export`.
+
 ## What following the pages found
 
 - The path of an append left out `Leader`, which joins all its steps, and `DeliveryManager`. The path of a split did not say which commit decides it. Both now name the methods to open.
