@@ -52,6 +52,7 @@ PROMISES = {
     "O13": "alters and drains hold",
     "O16": "a declared restore shuts out the old cluster",
     "O17": "an export gives each message, or names it",
+    "O30": "a split names its key",
     "H1": "a read gives each message once, in order",
     "H4": "so does the archive, whatever fails",
     "H6": "a restore has a prefix of each sub-key",
@@ -60,6 +61,7 @@ PROMISES = {
     "H10": "no group skips a message at the second site",
     "H11": "a switch and back loses nothing",
     "H14": "a standby splits by its own load",
+    "H27": "a read tells truly what a group has handled",
     "A1": "an offset has one message, and one time",
     "J1": "what is delivered was sent, unchanged",
     "J2": "the limits on a message",
@@ -188,7 +190,7 @@ class Judge:
             if any(answer.outcome in ("unknown", "not-written") for answer in it.answers):
                 final = finals.get(n)
                 self.case("J11", not final or final.at > doomed.get(it.send.topic, NEVER), it.send.at, it, final)
-                if it.send.kind in ("RESENDING", "RETRYING", "WAITING"):
+                if it.send.kind in ("RESENDING", "RETRYING", "LISTENING", "WAITING"):
                     self.case("B15", final or it.acked < NEVER, it.send.at, it, it.answers[-1].text)
 
     def copies(self):

@@ -9,4 +9,4 @@ def timetable(**cluster):
     return register
 
 
-from timetables import storage, network, clients, nodes, export, peers, grpc, kafka, archive, mirror, brief, operated, copying, announced  # Each registers its own.
+from timetables import storage, network, clients, nodes, export, peers, grpc, kafka, archive, mirror, brief, operated, copying, announced, answers  # Each registers its own.
