@@ -11,6 +11,16 @@
 
 **The manual did not get shorter.** We had guessed that it would. But the old text was compressed more than it was repeated, so plain sentences and four new guides took back all that the cuts saved. A reader with one job now reads less.
 
+## The operator's pages, cut by a third
+
+They went from 20,500 words to 13,700. Three kinds of text went:
+
+- What the product says itself: an alert's summary, an error's reason, a flag's help.
+- What two pages said.
+- Exact bounds and inner workings, which moved to this journal's page on each.
+
+Checking them against `--help` found a fault in the help: `group pass --off` still described [a bug that had been fixed](bugs/pass-off-leaves-a-lane-passed.md).
+
 ## The README's counts of open bugs
 
 | option | why not |
