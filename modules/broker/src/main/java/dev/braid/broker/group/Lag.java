@@ -1,6 +1,7 @@
 package dev.braid.broker.group;
 
 import dev.braid.broker.lane.Cursor;
+import dev.braid.broker.lane.LaneIndex;
 import dev.braid.broker.lane.Slice;
 import dev.braid.broker.lead.Arrears;
 import dev.braid.broker.lead.LeaderContext;
@@ -18,7 +19,8 @@ import java.util.Map;
  * not yet dead letters, and the dead letters that have been released.
  *
  * <p>A slice's part is estimated from its share of recent pages. That says nothing of a slice that
- * is left behind while the others go on, so those are counted, as are parked sub-keys.
+ * is left behind while the others go on, so those are counted, as are parked sub-keys. Until its
+ * count is whole, or while the others are behind too, such a slice is sampled from the index.
  */
 final class Lag {
   private static final long STEP_NANOS = 100 * Clock.MILLISECOND;
@@ -116,9 +118,14 @@ final class Lag {
   }
 
   private boolean isBehind(SliceSender sender) {
-    long next = nextOf(sender);
-    return next < groupLane.lane.end()
-        && context.logMillis() - groupLane.lane.index().millisAt(next) > BEHIND_MILLIS;
+    return behindMillis(sender) > BEHIND_MILLIS;
+  }
+
+  /** A group that retention has overtaken may stand before the lane's start. */
+  private long behindMillis(SliceSender sender) {
+    LaneIndex index = groupLane.lane.index();
+    long next = Math.max(nextOf(sender), index.start());
+    return next < index.end() ? context.logMillis() - index.millisAt(next) : 0;
   }
 
   /** Exact, where {@link #messages} is an estimate. */
@@ -129,22 +136,31 @@ final class Lag {
   long messages() {
     List<SliceSender> senders = slices.senders();
     double total = senders.stream().mapToDouble(sender -> sender.share.value()).sum();
+    long foremostMillis = senders.stream().mapToLong(this::behindMillis).min().orElse(0);
     double lag = 0;
     for (SliceSender sender : senders) {
       long counted = counted(Subject.of(sender), sender.handled());
       double share = total == 0 ? 1 : sender.share.value() / total;
       boolean whole =
           counted > 0 && counts.get(Subject.of(sender)).hasEndedAPassOver(sender.handled());
-      lag +=
-          whole
-              ? counted
-              : Math.max((double) counted, (groupLane.lane.end() - nextOf(sender)) * share);
+      lag += whole ? counted : Math.max((double) counted, estimate(sender, share, foremostMillis));
     }
     for (ParkedSubKey parked : groupLane.cursor().parking().subKeys()) {
       lag += counts.isEmpty() ? 0 : counted(Subject.of(parked), parked.offset());
       lag += parked.state() == ParkedSubKey.State.PARKED ? 0 : parked.letters() - parked.replayed();
     }
     return Math.round(lag);
+  }
+
+  /** Shares add up to the lane only for slices that keep pace with each other. */
+  private double estimate(SliceSender sender, double share, long foremostMillis) {
+    LaneIndex index = groupLane.lane.index();
+    long next = nextOf(sender);
+    if (behindMillis(sender) - foremostMillis <= BEHIND_MILLIS) {
+      return (groupLane.lane.end() - next) * share;
+    }
+    long inMemory = Math.max(next, index.recentStart());
+    return (inMemory - next) * share + index.sample(sender.range, inMemory);
   }
 
   /** By what is committed. A held slice counts only once a message has been found in it. */

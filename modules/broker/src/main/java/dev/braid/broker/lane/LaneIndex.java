@@ -3,6 +3,7 @@ package dev.braid.broker.lane;
 import static dev.braid.protocol.Invariant.check;
 
 import dev.braid.log.Segment;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.port.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,9 @@ public final class LaneIndex {
       Optional<Run.Summary> oldest) {
     static final Image EMPTY = new Image(0, 0, 0, List.of(), Optional.empty());
   }
+
+  /** {@link #sample} looks at so many items each time that its distance grows by a factor of e. */
+  private static final int SAMPLE_ITEMS = 256;
 
   private final long lane;
 
@@ -193,6 +197,24 @@ public final class LaneIndex {
       }
     }
     return null;
+  }
+
+  /** The first offset whose index is in memory. */
+  public long recentStart() {
+    return recent.isEmpty() ? end : Math.max(start, recent.getFirst().firstOffset());
+  }
+
+  /**
+   * About how many messages a range has from a recent offset on. It looks most closely at the
+   * first, where a backlog is, and at about 3,000 items of ten million.
+   */
+  public long sample(Range range, long from) {
+    long messages = 0;
+    for (long at = from, step; at < end; at += step) {
+      step = Math.min(end - at, 1 + (at - from) / SAMPLE_ITEMS);
+      messages += range.contains(recentRun(at).position(at)) ? step : 0;
+    }
+    return messages;
   }
 
   /** The run that holds an offset, if that is known without a read. */

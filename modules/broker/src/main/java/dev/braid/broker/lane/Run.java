@@ -164,6 +164,11 @@ public final class Run {
     return blocks;
   }
 
+  long position(long offset) {
+    int item = (int) (offset - firstOffset);
+    return BigEndian.int64(blocks.get(item / BLOCK_ITEMS), itemAt(item));
+  }
+
   /** One of an item's four-byte fields, by its place in the item. */
   public int field(long offset, int place) {
     int item = (int) (offset - firstOffset);
