@@ -1485,3 +1485,8 @@ Many tests fill disks with values of zeros, or find a message in a file's bytes.
 
 - Seed 731 broke `ONE_CALL`. A fault held a worker's frames to its leader, which heard none from 17.414 s, and gave the slice away at 19.643 s. The guarantees allow an overlap after 2 s of that. The judge did not, since the worker had closed an unrelated tunnel to that node at 18.014 s, and the simulator counted the end of that stream as a frame. It now counts only frames. No seed, load, limit or trace changes.
   **Second reader:** The judge was wrong. It is now slightly more lenient, as promise 2 allows. Two older gaps remain: it accepts 1.8 s of silence, and it misses contact through a tunnel. In this seed the worker reached its leader by a tunnel, but only after the 2 s.
+
+## Figures that were read once
+
+- `PoisonIT` waited until a message was stuck, or had its states, and then read that again, once. But it restarts every node, and leads go home afterwards; a new leader shows a stuck message as waiting for some seconds. It now takes the stuck message from the view that showed it, and waits until the trace and the command both give the states. The states, the limit of 90 s and the steps are unchanged. This was found by reading: it has not been seen to fail.
+- `StuckLagTest.soIsThatOfAnOrderThatIsOnlySlow` shares its body with two new cases. Its load and limits are unchanged, and so is `SlowSliceLagIT`, whose failure was [the product's](bugs/slow-slice-lag.md).

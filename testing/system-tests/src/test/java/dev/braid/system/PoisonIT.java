@@ -13,6 +13,7 @@ import dev.braid.server.local.LocalNode;
 import dev.braid.view.GroupLag;
 import dev.braid.view.ParkedRow;
 import dev.braid.view.Snapshot;
+import dev.braid.view.StuckMessage;
 import dev.braid.view.Trace;
 import dev.braid.view.Units;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -48,7 +50,7 @@ class PoisonIT {
     }
 
     send("skipped", "1", "one", "2");
-    String id = awaitStuck();
+    String id = awaitStuck().id();
     assertThat(braid("group describe pay ledger"))
         .containsPattern(id + " +shop +skipped .*NumberFormatException.*\"one\"");
     Wait.until(
@@ -66,7 +68,7 @@ class PoisonIT {
     braid("group alter pay ledger --dead-letter-topic pay.dead");
     assertThat(braid("topic list")).containsPattern("pay.dead .* for ever");
     send("by-hand", "3", "four", "5");
-    braid("group dead-letter pay ledger " + awaitStuck());
+    braid("group dead-letter pay ledger " + awaitStuck().id());
     awaitParked("by-hand", 2);
     awaitStates("by-hand", "handled", "parked", "parked");
     braid("group release pay ledger shop by-hand --discard 1");
@@ -110,8 +112,9 @@ class PoisonIT {
   private void healthNamesTheCommandThatFreesOtherOrders() {
     fixed = false;
     send("passed", "eleven");
-    String id = awaitStuck();
-    cluster.admin.splitLane(ledger().stuck().getFirst().lane(), 2);
+    StuckMessage stuck = awaitStuck();
+    String id = stuck.id();
+    cluster.admin.splitLane(stuck.lane(), 2);
     send("passed", "12");
     send("behind", "13");
     Wait.until(
@@ -128,18 +131,19 @@ class PoisonIT {
     awaitBooked("passed", "eleven", "12");
   }
 
-  /** As the command and the console's trace give them. */
+  /** As the command and the console's trace give them. A change of leader may come between. */
   private void awaitStates(String order, String... states) {
     var query = new Query(Optional.of("shop"), Optional.of(order), 0, Long.MAX_VALUE);
     Wait.until(
-        () ->
-            assertThat(Trace.of(cluster.admin, "pay", query, Wait.LIMIT).messages())
-                .extracting(it -> Units.word(it.states().get("ledger")))
-                .containsExactly(states));
-    assertThat(braid("read pay --group ledger --key shop --sub-key " + order).lines())
-        .filteredOn(line -> line.contains("\t"))
-        .extracting(line -> line.substring(0, line.indexOf('\t')))
-        .containsExactly(states);
+        () -> {
+          assertThat(Trace.of(cluster.admin, "pay", query, Wait.LIMIT).messages())
+              .extracting(it -> Units.word(it.states().get("ledger")))
+              .containsExactly(states);
+          assertThat(braid("read pay --group ledger --key shop --sub-key " + order).lines())
+              .filteredOn(line -> line.contains("\t"))
+              .extracting(line -> line.substring(0, line.indexOf('\t')))
+              .containsExactly(states);
+        });
   }
 
   private void book(List<Delivery> batch) {
@@ -164,9 +168,11 @@ class PoisonIT {
     }
   }
 
-  private String awaitStuck() {
-    Wait.until(() -> assertThat(ledger().stuck()).hasSize(1));
-    return ledger().stuck().getFirst().id();
+  /** From one view, since a new leader knows of no failure until it has seen some. */
+  private StuckMessage awaitStuck() {
+    AtomicReference<GroupLag> seen = new AtomicReference<>();
+    Wait.until(() -> assertThat(seen.updateAndGet(_ -> ledger()).stuck()).hasSize(1));
+    return seen.get().stuck().getFirst();
   }
 
   private void awaitParked(String order, int letters) {
