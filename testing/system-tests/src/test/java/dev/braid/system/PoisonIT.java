@@ -139,11 +139,24 @@ class PoisonIT {
           assertThat(Trace.of(cluster.admin, "pay", query, Wait.LIMIT).messages())
               .extracting(it -> Units.word(it.states().get("ledger")))
               .containsExactly(states);
-          assertThat(braid("read pay --group ledger --key shop --sub-key " + order).lines())
-              .filteredOn(line -> line.contains("\t"))
-              .extracting(line -> line.substring(0, line.indexOf('\t')))
-              .containsExactly(states);
+          assertThat(statesRead(order, states)).containsExactly(states);
         });
+  }
+
+  /** No change of leader excuses a false "handled", so that ends the wait. */
+  private List<String> statesRead(String order, String... due) {
+    List<String> read =
+        braid("read pay --group ledger --key shop --sub-key " + order)
+            .lines()
+            .filter(line -> line.contains("\t"))
+            .map(line -> line.substring(0, line.indexOf('\t')))
+            .toList();
+    for (int i = 0; i < Math.min(read.size(), due.length); i++) {
+      if (read.get(i).equals("handled") && !due[i].equals("handled")) {
+        throw new IllegalStateException(order + " is shown as " + read);
+      }
+    }
+    return read;
   }
 
   private void book(List<Delivery> batch) {
