@@ -18,7 +18,7 @@ Each limit that the bug pages, tests, journal or manual of a5a6928b admitted, an
 | bookmark-passes-dropped-lines | copies | fixed | [its page](bugs/bookmark-passes-dropped-lines.md) |
 | frozen-copier-repeats | copies | fixed | [its page](bugs/frozen-copier-repeats.md) |
 | promotion-skips-expired, standby-drops-what-a-group-is-owed | copies | fixed | [its page](bugs/promotion-skips-expired.md) |
-| copies-are-asynchronous, outbox-under-a-restored-cluster | copies | granted by the brief | Every replica has been lost or put back, and B8 needs a majority to survive |
+| copies-are-asynchronous, outbox-under-a-restored-cluster | copies | granted by the requirements | Every replica has been lost or put back, and B8 needs a majority to survive |
 | old-site-acknowledges-after-a-promotion, old-tail-is-not-appended | copies | shown, with no loss. The operator chooses it by `--force` | With no copier running, the old site acknowledged 20 messages after a promotion. The new site had none of them, and the runbook's tail had all 20. A source cannot tell a promoted standby from a dead one, so stopping it would take a third site |
 | named-replay-stored-again | producers | open | [Its page](bugs/named-replay-stored-again.md) |
 | credentials-rename-producers | producers | open | [named-replay-stored-again](bugs/named-replay-stored-again.md): 50 replayed rows were stored again, under new IDs |
