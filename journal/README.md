@@ -100,6 +100,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Large orders](large-orders.md): work that only one call at a time can do
 - [A surge gets what is left](surges.md): a sale that its ledger cannot take waits by itself
 - [A busy ledger](busy-ledgers.md): a sale leaves its lane though no worker is spare, and a worker serves the oldest message first
+- [What makes other keys late at a sale's peak](short-of-cores.md): loops that wait for a core, and nine changes that did not help
 - [A producer that puts quiet keys first](quiet-producer.md), and gathers when it is busy: why packing a backlog did not end its pauses
 - [A send with no future](send-listener.md), and a benchmark that keeps its state flat: shorter pauses, and no less CPU
 - [Turns for a surge, in place of a rate](surge-turns.md): a patch that may replace pacing

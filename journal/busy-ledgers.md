@@ -85,4 +85,4 @@ These are single runs of seed 1301 on 32 idle cores, with the nodes and clients 
 | the same, with a heap too small for log threads | 94 | 2.2 | 0.6% |
 | `real-ledger` | 373 | 9.8 | 7.8% |
 
-`sale-beyond-the-ledger` had 50 ms at cff594d7, on another seed. Whether the seed or one of the three changes cost that has not been traced. The copy's lag was under 0.5 s after its first two seconds.
+`sale-beyond-the-ledger` had 50 ms at cff594d7, on another seed. Whether the seed or one of the three changes cost that is not known, but [later runs](short-of-cores.md) found no harm in log threads, and as wide a spread on one seed. The copy's lag was under 0.5 s after its first two seconds.

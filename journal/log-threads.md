@@ -69,7 +69,8 @@ At home the loops cost the nodes' threads nothing that the rig could tell. At 8,
 ## What is left
 
 - `dense-sale` and `bulk` at a million have not been run, nor has a failover been timed.
-- One cold run of `bulk` on eight cores collapsed **with no such loops:** it saved about 20,000 a second at first, and 7.4 of 10 million sends failed. The brokers were nearly idle, and said that requests waited in their relays. We did not trace it.
+- One cold run of `bulk` on eight cores collapsed **with no such loops:** it saved about 20,000 a second at first, and 7.4 of 10 million sends failed. The brokers were nearly idle, and said that requests waited in their relays. [The cores were full](bugs/cold-start-on-few-cores.md).
+- In a sale, [turning them off each second](short-of-cores.md) changed neither the tail nor the CPU.
 - Nothing brings a loop back because the machine has no core for it.
 - The node's thread still checks every record, encodes every reply, and works its peers' sockets. It has about half of a busy leader's work. For thin messages the fronts cost as much as all the loops together.
 - While a log is behind, the clients of the node's other logs wait too. Principals then share the node's time, and not that log's.
