@@ -16,6 +16,7 @@ These are runs of `bulk` from cold, with three nodes, nine client processes at t
 | 0.2.0 | 8 | 500,000 | 44,000 to 168,000 | 6.1 of 15 million | |
 | 158a1e0a | 8 | 250,000 | 97,000 to 275,000 | 0 | 8.5 |
 | 158a1e0a | 3 | 75,000 | 12,000 to 18,000 | 0 | 12.7 |
+| the same | 3 | 75,000 | not read | 0 | 17.5 |
 | the same, traced | 3 | 75,000 | 500 to 1,800 | 0 | 17.7 |
 | 158a1e0a | 3 | 7,500 | 7,000 to 16,000 | 0 | 3.5 |
 
@@ -43,4 +44,4 @@ None was built. [An ahead-of-time cache](../idleness.md#the-start) would spare s
 
 ## Test
 
-`testing/repro/stress/cold-start-on-few-cores`, whose two runs are the untraced ones on three cores.
+`testing/repro/stress/cold-start-on-few-cores`, whose runs are the untraced ones on three cores.
