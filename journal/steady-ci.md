@@ -81,3 +81,20 @@ The whole queue ran once, and **had not quite ended after 38 minutes,** so it is
 - **The simulations get almost nothing until the real classes end,** so their failures come last. `PlantedBugsTest` was the tail: its hunts share one JVM with a serial collector.
 
 To go further, classes of real processes must cost less. Each starts cold JVMs, whose compiling is probably most of that.
+
+## A search for the next failure
+
+A full run failed in one test of 479, `SlowSliceLagIT`. That was [a false figure](bugs/slow-slice-lag.md). Its cause came in two of four further runs. The tests of real processes that were new since 0.2.0 were then read, and about 20 classes were run on four cores, beside builds and simulations at full priority.
+
+| class | under that load |
+| --- | --- |
+| `SkewedBacklogsIT` | **Failed both cases:** 1,177 and 2,005 of 6,000 large messages came in its minute. On two calm cores, the one case that was run took 33 s |
+| `HeldMapsIT`, `TunnelBacklogIT` | A payment waited up to 1.8 s, of the 5 allowed |
+| `FrozenLeaderIT`, with 14 freezes | The group never fell the 50 messages behind that it may |
+| The threaded tests of `modules/net`, eight times, and the other classes, once each | Passed |
+
+- `SkewedBacklogsIT`, `HeldMapsIT` and `SiegeIT` now have four cores to themselves. No limit changed. A whole run has not been timed with that.
+- `PoisonIT` [read two figures twice](test-changes.md#figures-that-were-read-once), across a possible change of leader. By reading, a merge by hand in several other classes can meet one too, and then has an unknown outcome.
+- **The heaviest simulations are not held back** until the real classes end. The scripted ones would take the same idle cycles, and `PlantedBugsTest` would end later still.
+- **Ordering `PlantedBugsTest`'s cases gains nothing,** since it runs one hunt at a time, on 12 threads. Several at once would fill the tail, but need more heap, and that was not tried.
+- **A change that deals every seed anew is a risk by itself.** In one run, planted bugs were first found at seeds 157,913 and 119,294 of 400,000, and 1,396 of 3,000.
