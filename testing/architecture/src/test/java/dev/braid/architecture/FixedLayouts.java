@@ -58,7 +58,8 @@ final class FixedLayouts {
     AcksWriter acks = new AcksWriter().add(LANE, 2, 3, true, 40, null);
     Stream.of(NumberOutcome.values()).forEach(it -> acks.add(LANE, 4, 5, false, 0, it));
     bytes.put("acknowledgements", Reply.CODEC.encode(acks.finish(), format));
-    addLog((TopicInfo) new Samples(format).of(TopicInfo.class, 0));
+    // The sample topic of format 6 takes no appends.
+    addLog((TopicInfo) new Samples(Math.min(format, 5)).of(TopicInfo.class, 0));
     addDeadLetter();
   }
 
@@ -78,9 +79,10 @@ final class FixedLayouts {
         new LaneInfo(
             LANE, topic.id(), Range.ALL, 0, List.of(), new LaneInfo.Origin(Range.ALL, LOG, 0, 0));
     batch.add(new Command.Adopt(1, topic.id(), List.of(topic), List.of(), List.of(lane)));
-    for (AppendsReader each = ((Request.Appends) Request.CODEC.decode(appends)).reader();
-        each.next(); ) {
-      batch.add(new Append(each) {});
+    addAppends(batch, appends);
+    boolean confirms = format >= Request.Appends.CONFIRMING_FORMAT;
+    if (confirms) {
+      addAppends(batch, confirmingAppends(topic));
     }
     var commit = new Commit(1, List.of(new Commit.Synced(3, 1)));
     Entry entry =
@@ -100,12 +102,30 @@ final class FixedLayouts {
 
     Lanes lanes = new Lanes(LOG, new byte[0], format);
     lanes.apply(entry, entry.frame(), Lanes.Outcomes.IGNORED);
-    assertThat(lanes.get(LANE).end()).isEqualTo(2);
+    assertThat(lanes.get(LANE).end()).isEqualTo(confirms ? 3 : 2);
     Archive.Snapshot snapshot = lanes.snapshot(entry.segment(), format);
     bytes.put("a log's state", snapshot.state().get());
     ByteWriter index = new ByteWriter();
     snapshot.index().forEach(it -> index.raw(it, 0, it.length));
     bytes.put("an index file", index.finish());
+  }
+
+  /** Another producer's, which gives the state a floor. */
+  private byte[] confirmingAppends(TopicInfo topic) {
+    byte[] record = Records.encode(15, 16, 17, MESSAGE);
+    byte[] frame =
+        new AppendsWriter(topic.id())
+            .add(LANE, 20, 20, 21, MILLIS, 1, false, 12, null, record, 0, record.length)
+            .finish(19, format);
+    bytes.put("appends that confirm", frame);
+    return frame;
+  }
+
+  private static void addAppends(Batch batch, byte[] frame) {
+    for (AppendsReader each = ((Request.Appends) Request.CODEC.decode(frame)).reader();
+        each.next(); ) {
+      batch.add(new Append(each) {});
+    }
   }
 
   private void addDeadLetter() throws ReflectiveOperationException {

@@ -36,7 +36,7 @@ class GoldenBytesTest {
   private Samples samples;
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {4, 5, 6})
   void aFrozenFormatKeepsItsBytes(int frozen) throws Exception {
     format = frozen;
     samples = new Samples(frozen);
