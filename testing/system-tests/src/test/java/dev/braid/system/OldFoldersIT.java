@@ -37,7 +37,7 @@ class OldFoldersIT {
 
   static Stream<String> samples() {
     return Stream.concat(
-            BEFORE_NAMED_PRODUCERS.stream(), Stream.of("d196642b", "a5a6928b", "fb4bf858"))
+            BEFORE_NAMED_PRODUCERS.stream(), Stream.of("d196642b", "a5a6928b", "fb4bf858", "0.3.0"))
         .flatMap(release -> Stream.of(release + "-tail", release + "-checkpoints"));
   }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive and bookmarks that each release wrote still work. {@code history.sh} made them. */
 @ParameterizedClass
-@ValueSource(strings = {"a5a6928b", "fb4bf858"})
+@ValueSource(strings = {"a5a6928b", "fb4bf858", "0.3.0"})
 class OldHistoryIT {
   private static final String LIVE = "./braid read payments --json";
   private static final String OFFLINE = LIVE + " --archive archive --offline";

@@ -38,9 +38,9 @@ import java.util.stream.IntStream;
  * </pre>
  *
  * In NAME-tail.tar.gz the seals and progress are in open segments, and the nodes were killed. In
- * NAME-checkpoints.tar.gz every log has a checkpoint, and they were stopped. Each has three nodes'
- * folders, and a list of what that release delivered to each group when it was started on them
- * again.
+ * NAME-checkpoints.tar.gz every log has a checkpoint and compressed segments, and they were
+ * stopped. Each has three nodes' folders, and a list of what that release delivered to each group
+ * when it was started on them again. Releases before 0.3.0 run the copy in their own sources.
  */
 final class SampleFolders {
   static final String TOPIC = "payments";
@@ -100,7 +100,10 @@ final class SampleFolders {
   private static void write(Path archive, boolean checkpoints) throws Exception {
     Path folder = Files.createTempDirectory("sample-folders");
     Map<String, String> settings =
-        Map.of("segment-bytes", checkpoints ? "1KiB" : "64MiB", "merge-quiet-millis", "3600000");
+        Map.of(
+            "segment-bytes", checkpoints ? "1KiB" : "64MiB",
+            "merge-quiet-millis", "3600000",
+            "compress-after-millis", "1000");
     try (LocalCluster cluster =
         LocalCluster.found(
             folder, 3, Launch.DEFAULT.withSettings(settings).withFirstPort(FIRST_PORT))) {
