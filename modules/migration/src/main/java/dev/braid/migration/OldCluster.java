@@ -36,8 +36,8 @@ final class OldCluster implements AutoCloseable {
                 () ->
                     new IllegalArgumentException(
                         folder
-                            + " has no sound node/directory of 6f46935. A later release's folder"
-                            + " needs no migration"));
+                            + " has no sound node/directory of release 0.0.1. A later release's"
+                            + " folder needs no migration"));
     Path twin = nodes.put(saved.node(), folder);
     if (clusterId != 0 && clusterId != saved.directory().clusterId()) {
       throw new IllegalArgumentException(folder + " is of another cluster than the first folder");

@@ -16,8 +16,8 @@ import java.util.Optional;
  */
 record OldLog(OldReplica latest, List<OldReplica> all) {
   static final String REMEDY =
-      ". Give the folder of every node. If one is lost or damaged, start 6f46935, and stop it once"
-          + " it is healthy";
+      ". Give the folder of every node. If one is lost or damaged, start release 0.0.1, and stop"
+          + " it once it is healthy";
 
   static OldLog of(int log, List<OldReplica> all) {
     OldReplica latest =

@@ -86,7 +86,7 @@ final class OldReplica {
       machine.accept(entry);
     } catch (MalformedException e) {
       throw new IllegalStateException(
-          logFile(entry.segment) + " has an entry that 6f46935 did not write", e);
+          logFile(entry.segment) + " has an entry that release 0.0.1 did not write", e);
     }
   }
 

@@ -94,8 +94,8 @@ class OtherFormatTest {
         "node",
         "directory",
         _ -> old,
-        "a layout from before c79de7e, such as that of 6f46935. Start the release that wrote it, or"
-            + " see 'braid cluster migrate");
+        "a layout from before release 0.0.2, such as that of 0.0.1. Start the release that wrote"
+            + " it, or see 'braid cluster migrate");
   }
 
   private static int lengthOf(byte[] log, int frameAt) {

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "migrate",
     description = {
-      "Writes new data folders for a stopped cluster of commit 6f46935, and leaves the old ones as"
+      "Writes new data folders for a stopped cluster of release 0.0.1, and leaves the old ones as"
           + " they are.",
       "Folders of later releases need no migration."
     })

@@ -40,9 +40,9 @@ public final class OtherFormatException extends IllegalStateException {
       return "is in format %d; it reads formats %d to %d"
           .formatted(format, Format.OLDEST, Format.CURRENT);
     }
-    // Releases before c79de7e changed their layout and kept the number.
+    // Releases before 0.0.2 changed their layout and kept the number.
     return format == Format.OLDEST
-        ? "has a layout from before c79de7e, such as that of 6f46935"
+        ? "has a layout from before release 0.0.2, such as that of 0.0.1"
         : "holds something that format %d does not have (%s)".formatted(format, detail);
   }
 }
