@@ -19,6 +19,7 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.TopicSettings;
+import dev.braid.server.Build;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.trace.StatusCode;
@@ -49,7 +50,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class TelemetryIT {
   private static final String SHADED =
-      "../../modules/client-shaded/target/braid-client-shaded-0.1.0.jar";
+      "../../modules/client-shaded/target/braid-client-shaded-%s.jar"
+          .formatted(Build.name().split(" ", 2)[0]);
   private static final Message PAYMENT = Message.of("merchant", "order", new byte[1]);
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
