@@ -1,5 +1,5 @@
 # In the unpacked release archive:
-#   docker build -t braid:0.1.0 -f deploy/container/Dockerfile .
+#   docker build -t braid:0.3.0 -f deploy/container/Dockerfile .
 # Netty's native code needs glibc, and `braid` needs bash, so do not use an Alpine base.
 FROM docker.io/library/eclipse-temurin:25-jre-noble
 

@@ -8,7 +8,7 @@ x-seeds: &seeds
   BRAID_SEEDS: 127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402
 
 x-node: &node
-  image: braid:0.1.0
+  image: braid:0.3.0
   network_mode: service:network
   mem_limit: 1536m
   restart: unless-stopped
@@ -19,7 +19,7 @@ x-node: &node
 services:
   # The nodes share this container's network, so the addresses that they advertise work from the host too.
   network:
-    image: braid:0.1.0
+    image: braid:0.3.0
     entrypoint: [sleep, infinity]
     init: true
     restart: unless-stopped
@@ -55,7 +55,7 @@ services:
       BRAID_INSECURE: "true"
     volumes: ["data-3:/var/lib/braid"]
   braid:
-    image: braid:0.1.0
+    image: braid:0.3.0
     network_mode: service:network
     profiles: [command]
     environment: *seeds

@@ -10,7 +10,7 @@ import java.io.UncheckedIOException;
 public final class Build {
   private Build() {}
 
-  /** Its version and commit, such as "0.1.0 (94f65efa)". */
+  /** Its version and commit, such as "0.3.0 (94f65efa)". */
   public static String name() {
     try (InputStream file = Build.class.getResourceAsStream("build.txt")) {
       return new String(file.readAllBytes(), UTF_8).strip();
