@@ -81,9 +81,10 @@ metrics() {
 
 # The shaded client over TLS: by BoringSSL; by the JDK, with frequent changes of key; and on NIO.
 java17() {
-  local java jars flags netty=-Ddev.braid.shaded.io.netty n=0
+  local java jars flags version netty=-Ddev.braid.shaded.io.netty n=0
   java=$(compgen -G '/usr/lib/jvm/*-17-*/bin/java' | head -1) && [[ $java ]] || give_up "no Java 17"
-  jars=$(printf '%s:' "$checkout"/modules/client-shaded/target/{older-netty/*,braid-client-shaded-*[0-9].jar} "${braid%/*}"/lib/slf4j-api*)
+  version=$("$braid" --version | cut -d' ' -f2)
+  jars=$(printf '%s:' "$checkout"/modules/client-shaded/target/{older-netty/*,"braid-client-shaded-$version.jar"} "${braid%/*}"/lib/slf4j-api*)
   secure
   echo 'jdk.tls.keyLimits=AES/GCM/NoPadding KeyUpdate 2^15, ChaCha20-Poly1305 KeyUpdate 2^15' >often
   for flags in "" "$netty.handler.ssl.noOpenSsl=true -Djava.security.properties=often" "$netty.handler.ssl.noOpenSsl=true $netty.transport.noNative=true"; do
