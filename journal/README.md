@@ -133,6 +133,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Judging a node against its peers](churn.md)
 - [Tenants](tenants.md): limits at the decoder, and a fair share of the loop
 - [Stored formats](stored-formats.md): one number, and `@Since`
+- [Releases' names](release-names.md): one version in every package, and the freeze of format 6
 - [Rolling upgrades](rolling-upgrades.md): frames that say their format, and a format that spreads
 - [Migrating 6f46935](migration.md): a whole cluster at once, into a frozen layout
 

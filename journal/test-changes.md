@@ -1490,3 +1490,10 @@ Many tests fill disks with values of zeros, or find a message in a file's bytes.
 
 - `PoisonIT` waited until a message was stuck, or had its states, and then read that again, once. But it restarts every node, and leads go home afterwards; a new leader shows a stuck message as waiting for some seconds. It now takes the stuck message from the view that showed it, and waits until the trace and the command both give the states. A false "handled" from the command still fails at once, as the second reader asked. The states, the limit of 90 s and the steps are unchanged. This was found by reading: it has not been seen to fail.
 - `StuckLagTest.soIsThatOfAnOrderThatIsOnlySlow` shares its body with two new cases. Its load and limits are unchanged, and so is `SlowSliceLagIT`, whose failure was [the product's](bugs/slow-slice-lag.md).
+
+## Releases' names
+
+None of these has had a second reader. No limit, timing, workload or seed changed.
+
+- `OtherFormatTest` expects the releases' names in an error, in place of their commits. `TelemetryIT` and `platform.sh` find the shaded client by the build's version.
+- `GoldenBytesTest`, `OldFoldersIT` and `OldHistoryIT` have [cases for format 6](release-names.md#freezing-format-6). Their earlier cases and files are unchanged.
