@@ -17,7 +17,7 @@ So the leader tries to rejoin it. That stops every slice of the lane at one offs
 ## Fix
 
 [A patch](../trials/slow-order/no-rejoin-while-behind.patch) rejoins no slice whose oldest message is 3 s old. The test's longest wait is then 1.9 s.
-It has not been merged, since it may deal simulations anew, and there was no time to run them all again before the release.
+It has not been merged, since it changed the traces of 9 seeds in 60, though all passed, and there was no time to run them all again before the release.
 
 ## Test
 
