@@ -11,7 +11,7 @@ All runs had 20 cores of a VM of 32, whose other 12 were busy with builds and te
 That keeps 13 to 15 cores busy at the peak, or about the share that a whole one takes of 32. **Nothing here ran on 32 cores.** Every run was safe, and no send of a sale failed.
 
 The patch logs each turn of over 5 ms with its CPU time, samples its stack, and logs each node's queues every 50 ms. Reading the CPU time may itself cost a loop its core. It also flips switches at random each second, in all processes at once.
-[The rig](trials/short-of-cores/rig.tar.gz) has the workloads, a sampler of each thread's running and waiting, and the fit. Priorities were set from outside, by thread name.
+The rig, `journal/trials/short-of-cores/rig.tar.gz`, has the workloads, a sampler of each thread's running and waiting, and the fit. Priorities were set from outside, by thread name.
 
 ## The trace
 
