@@ -74,6 +74,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The gateway](gateway.md): a gRPC stream is an ordinary client inside a node
 - [Vouching](vouching.md): how a gRPC worker keeps its calls when its gateway fails
 - [The Kafka port](kafka-port.md): exact versions, and a connection that begins with a retry
+- [What each interface costs](interfaces.md), and the two worst gaps
 - [Leader IDs for librdkafka](kafka-leader-ids.md): three, and an answer that hangs up on the other two
 - [Fixed partitions](partitions.md): lanes that all have every position, written as a standby is
 - [Kafka consumers](kafka-consumers.md): a second port, offsets that no other copy has, and commits as cursors
