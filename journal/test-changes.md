@@ -1490,6 +1490,7 @@ Many tests fill disks with values of zeros, or find a message in a file's bytes.
 
 - `PoisonIT` waited until a message was stuck, or had its states, and then read that again, once. But it restarts every node, and leads go home afterwards; a new leader shows a stuck message as waiting for some seconds. It now takes the stuck message from the view that showed it, and waits until the trace and the command both give the states. A false "handled" from the command still fails at once, as the second reader asked. The states, the limit of 90 s and the steps are unchanged. This was found by reading: it has not been seen to fail.
 - `StuckLagTest.soIsThatOfAnOrderThatIsOnlySlow` shares its body with two new cases. Its load and limits are unchanged, and so is `SlowSliceLagIT`, whose failure was [the product's](bugs/slow-slice-lag.md).
+  **Second reader:** As strict where the old test was right. A read that says `waiting` or `unknown` after a change of leader is now repeated, and a false `handled` still fails at once. Any other wrong state is repeated too, and fails only if it lasts. `StuckLagTest`'s old case runs the same steps.
 
 ## Releases' names
 

@@ -112,7 +112,7 @@ def relays(s: Any) -> None:
                 sleep(4)
                 with s.narrow(relay, "1mbit"):
                     sleep(2.5)
-            s.say(sh(f"curl -s --noproxy '*' -m 5 http://10.0.0.{relay}:8400/metrics | grep pushed_back || true").strip())
+            s.say(sh(f"curl -s --noproxy '*' -m 5 http://10.0.0.{relay}:8400/metrics | grep relay.pushed_back || true").strip())
             if way:
                 way(relay)
                 s.mend()

@@ -50,6 +50,7 @@ class OpenBugsIT {
       cases = {
         "check-misses-its-times",
         "client-reaches-the-original",
+        "late-log-takes-no-lanes-back",
         "parked-sub-keys-slow-a-split",
         "replay-crawls-after-a-merge"
       })
