@@ -37,11 +37,11 @@ final class Window {
   /**
    * A backlog moves here from a sealed lane, where it had one such window for so many lanes. It
    * starts with half, since every producer's backlog comes at once, and the whole had been
-   * queueing.
+   * queueing. No lanes are counted if all of it had yet to be numbered.
    */
   void inherit(Window sealed, int lanes) {
     if (sealed.isNarrowed()) {
-      sends = Math.min(sends, Math.max(1, sealed.sends / lanes / 2));
+      sends = Math.min(sends, Math.max(1, sealed.sends / Math.max(1, lanes) / 2));
       mayLeap &= sealed.mayLeap;
     }
   }

@@ -21,6 +21,14 @@ class WindowTest {
   }
 
   @Test
+  void aBacklogWithNoNumberedSendInheritsANarrowWindow() {
+    Window sealed = new Window();
+    sealed.restart();
+    window.inherit(sealed, 0);
+    assertThat(window.sends()).isEqualTo(1);
+  }
+
+  @Test
   void itLeapsOnlyOnce() {
     afterProbe(0, 1_600);
     assertThat(afterProbe(0, 1_600)).isEqualTo(2);
