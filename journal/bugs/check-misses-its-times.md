@@ -3,13 +3,15 @@
 - Status: open
 - Class: Delays
 - Found by: [the check](../check-since-a5a6928b.md), on b2720791
-- Summary: On a busy machine, many of the check's timetables missed 50 ms, and writes waited up to 16.6 s after every node had restarted. Most that were played again held. After faults in turn, librdkafka can wait 10 s
+- Summary: On a busy machine, many of the check's timetables missed 50 ms, and writes waited up to 16.6 s after every node had restarted. Most that were played again held. A hot key has waited 6 s with no fault. After faults in turn, librdkafka can wait 10 s
 
 ## How it showed
 
 Many of the check's timetables that held on a5a6928b missed 50 ms, even `calm`. Writes waited 16.6 s in `stragglers`, 8.8 s in `mixups` and 5.9 s in `members`.
 
 Each was played once. In `kafka`, a write still waited 8.5 s.
+
+[Before 0.3.0](../check-before-0.3.0.md#what-broke), a storm's own sends waited about 6 s in `named` and `calm`, in three runs of five. In three runs on 0.2.0 they did not. That is undecided.
 
 ## Cause
 

@@ -3,7 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: a tester of a5a6928b (a model)
-- Summary: Writes wait up to 9.2 s in the check's `crashes`
+- Summary: Writes wait up to 9.2 s in the check's `crashes`, and waited 15.5 s once while logs were moved between threads on purpose
 
 ## How it showed
 

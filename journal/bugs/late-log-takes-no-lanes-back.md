@@ -2,7 +2,7 @@
 
 - Status: open
 - Class: Delays
-- Found by: the check, on fc532dbf
+- Found by: [the check](../check-before-0.3.0.md), on fc532dbf
 - Summary: A log that sheds lanes while it is late under its usual load, as when it is cold, declines to take them back. They had not merged after two minutes, and by the rule may wait over ten
 
 ## How it showed

@@ -2,7 +2,7 @@
 
 - Status: open
 - Class: Delays
-- Found by: the check, on fc532dbf
+- Found by: [the check](../check-before-0.3.0.md), on fc532dbf
 - Summary: When clients reach only one node of five, and its uplink narrows in bursts, writes wait up to 12 s
 
 ## How it showed
@@ -10,6 +10,8 @@
 The check's `relays` cuts the clients off from four nodes of five. After 4 s it narrows the fifth's uplink to 1 Mbit/s, which is less than the load, for 2.5 s in every 6.5. Lanes are split and merged by hand meanwhile.
 
 The longest waits in its three faults were 12.4, 11.5 and 8.9 s, and 5,422 writes waited over 5 s (B14). Every log had its majority throughout. All 162,098 messages were stored once, and in order.
+
+It is not new. On 0.2.0, without the two producers that have listeners, the longest waits were 19.2, 11.4 and 15.6 s.
 
 ## Cause
 
