@@ -161,9 +161,8 @@ class FaultsIT {
     start(4, Map.of("segment-bytes", "512KiB", "replace-after-millis", "3000"));
     node(1).wipe();
     Wait.until(() -> assertThat(logsOn(1)).isEmpty());
-    cluster.awaitHealthy(); // The controller forgets a node once it has replaced it.
-    assertThat(health().logs())
-        .allSatisfy(log -> assertThat(log.inSync()).containsExactly(2, 3, 4));
+    Health healthy = cluster.awaitHealthy(); // The controller forgets a node that it has replaced.
+    assertThat(healthy.logs()).allSatisfy(log -> assertThat(log.inSync()).containsExactly(2, 3, 4));
     node(2).kill();
     Wait.until(() -> assertThat(health().problems()).containsExactlyElementsOf(withoutNode2()));
     load.check();

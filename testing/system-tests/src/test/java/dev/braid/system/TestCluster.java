@@ -107,12 +107,11 @@ final class TestCluster implements BeforeEachCallback, AfterEachCallback {
                 .containsOnly(format));
   }
 
-  void awaitHealthy() {
-    Wait.until(
-        () -> {
-          Health health = Health.of(snapshot());
-          assertThat(health.status()).as("%s", health.text()).isEqualTo(Health.Status.HEALTHY);
-        });
+  /** Returns the reading that was healthy. In the next one, a log may be between two leaders. */
+  Health awaitHealthy() {
+    return Wait.reading(
+        () -> Health.of(snapshot()),
+        it -> assertThat(it.status()).as("%s", it.text()).isEqualTo(Health.Status.HEALTHY));
   }
 
   @Override

@@ -1,7 +1,9 @@
 package dev.braid.system;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** These tests assert safety and progress, never speed, so they are all equally patient. */
@@ -24,6 +26,17 @@ final class Wait {
         millis(100);
       }
     }
+  }
+
+  /** The first reading of which the assertion holds. A second reading could differ again. */
+  static <T> T reading(Supplier<T> read, Consumer<T> assertion) {
+    AtomicReference<T> last = new AtomicReference<>();
+    until(
+        () -> {
+          last.set(read.get());
+          assertion.accept(last.get());
+        });
+    return last.get();
   }
 
   /** The first answer that is not this one. Unlike {@link #until}, it excuses no failure. */
