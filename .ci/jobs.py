@@ -19,9 +19,6 @@ SHARED_JVM = "simulations-"
 # A build or a real process must not wait for a core. Simulations and checks give the same result however late they run.
 Kind = Literal["build", "real", "sim", "check"]
 
-# No other test shares their four cores. The first three compute throughout, and starved cores fail the others.
-ALONE = {"LastReleaseIT", "PageTest", "clients", "SkewedBacklogsIT", "HeldMapsIT", "SiegeIT"}
-
 # These run seeds on every core.
 WIDE = {"PlantedBugsTest", "SeedsTest", "PastBugsTest"}
 
