@@ -15,14 +15,12 @@ import dev.braid.protocol.model.Message;
 import dev.braid.protocol.model.MessageId;
 import dev.braid.protocol.model.Page;
 import dev.braid.protocol.model.Range;
-import dev.braid.protocol.model.Seal;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.wire.Problem;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
@@ -91,7 +89,7 @@ final class Load implements AutoCloseable {
             .orElseThrow()
             .id();
     try {
-      admin.splitLane(lane, 3);
+      ByHand.split(admin, lane, 3);
     } catch (BraidException refused) {
       if (refused.code() != Problem.Code.INVALID) {
         throw refused;
@@ -103,15 +101,8 @@ final class Load implements AutoCloseable {
 
   /** The only excuse for a refusal is a seal that got there first, and that no load caused. */
   private void awaitRoutineSeal(long lane, BraidException refused) {
-    Wait.until(() -> assertThat(reasonForSealing(lane)).as(refused.getMessage()).isPresent());
-    assertThat(reasonForSealing(lane).orElseThrow()).as(refused.getMessage()).isIn(ROUTINE_REASONS);
-  }
-
-  private Optional<String> reasonForSealing(long lane) {
-    return admin.cluster().seals().stream()
-        .filter(seal -> seal.parents().contains(lane))
-        .map(Seal::reason)
-        .findFirst();
+    String reason = ByHand.awaitReason(admin, lane, refused);
+    assertThat(reason).as(refused.getMessage()).isIn(ROUTINE_REASONS);
   }
 
   /** Stops, reads back what is stored, and checks the whole history. No send may have failed. */

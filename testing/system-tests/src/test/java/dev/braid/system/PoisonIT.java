@@ -32,6 +32,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Poison messages as an operator meets them: through the command line and the metrics. */
 class PoisonIT {
+  /** No message has the ID 1-1. */
+  private static final String TOO_EARLY =
+      Snapshot.STALE + "|nothing was done: |is not stuck on (?!1-1)";
+
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
   private final List<Delivery> booked = new CopyOnWriteArrayList<>();
@@ -51,27 +55,29 @@ class PoisonIT {
 
     send("skipped", "1", "one", "2");
     String id = awaitStuck().id();
-    assertThat(braid("group describe pay ledger"))
-        .containsPattern(id + " +shop +skipped .*NumberFormatException.*\"one\"");
+    Wait.until(
+        () ->
+            assertThat(braid("group describe pay ledger"))
+                .containsPattern(id + " +shop +skipped .*NumberFormatException.*\"one\""));
     Wait.until(
         () ->
             assertThat(ofEveryNode(this::metrics))
                 .containsPattern(
                     "braid_group_stuck_seconds.*NumberFormatException.*key=\"shop\",offset=\"1\",sub_key=\"skipped\""));
     awaitStates("skipped", "handled", "stuck", "waiting");
-    assertThat(refusal("group dead-letter pay ledger " + id)).contains("no dead-letter topic");
-    assertThat(refusal("group skip pay ledger 1-1")).contains("is not stuck on 1-1");
-    braid("group skip pay ledger " + id);
+    assertThat(settled(1, "group dead-letter pay ledger " + id)).contains("no dead-letter topic");
+    assertThat(settled(1, "group skip pay ledger 1-1")).contains("is not stuck on 1-1");
+    settled(0, "group skip pay ledger " + id);
     awaitBooked("skipped", "1", "2");
     assertThat(ofEveryNode(this::log)).containsPattern("AUDIT: .*an operator skipped .*" + id);
 
     braid("group alter pay ledger --dead-letter-topic pay.dead");
-    assertThat(braid("topic list")).containsPattern("pay.dead .* for ever");
+    assertThat(settled(0, "topic list")).containsPattern("pay.dead .* for ever");
     send("by-hand", "3", "four", "5");
-    braid("group dead-letter pay ledger " + awaitStuck().id());
+    settled(0, "group dead-letter pay ledger " + awaitStuck().id());
     awaitParked("by-hand", 2);
     awaitStates("by-hand", "handled", "parked", "parked");
-    braid("group release pay ledger shop by-hand --discard 1");
+    settled(0, "group release pay ledger shop by-hand --discard 1");
     awaitBooked("by-hand", "3", "5");
 
     theGroupsPolicyParksAnOrderUntilItIsReleased();
@@ -81,12 +87,14 @@ class PoisonIT {
   private void theGroupsPolicyParksAnOrderUntilItIsReleased() {
     braid("group alter pay ledger --dead-letter-topic pay.dead --attempts 3");
     send("parked", "6", "seven", "8");
-    Wait.until(
-        () -> {
-          send("other", "0");
-          assertThat(ledger().parked()).extracting(ParkedRow::subKey).containsExactly("parked");
-        });
-    cluster.admin.splitLane(ledger().parked().getFirst().lane(), 2);
+    List<ParkedRow> parked =
+        Wait.reading(
+            () -> {
+              send("other", "0");
+              return ledger().parked();
+            },
+            it -> assertThat(it).extracting(ParkedRow::subKey).containsExactly("parked"));
+    ByHand.split(cluster.admin, parked.getFirst().lane(), 2);
     send("parked", "9");
     awaitParked("parked", 3);
     assertThat(braid("consume pay.dead --group reader --count 5").lines())
@@ -98,7 +106,7 @@ class PoisonIT {
     awaitStates("parked", "handled", "parked", "parked", "parked");
 
     fixed = true;
-    braid("group release pay ledger shop parked");
+    settled(0, "group release pay ledger shop parked");
     send("parked", "10");
     awaitBooked("parked", "6", "seven", "8", "9", "10");
     Wait.until(() -> assertThat(ledger().parked()).isEmpty());
@@ -106,7 +114,7 @@ class PoisonIT {
     assertThat(booked)
         .extracting(it -> it.id().producer())
         .containsOnly(booked.getFirst().id().producer());
-    assertThat(refusal("group release pay ledger shop parked")).contains("has not parked");
+    assertThat(settled(1, "group release pay ledger shop parked")).contains("has not parked");
   }
 
   private void healthNamesTheCommandThatFreesOtherOrders() {
@@ -114,7 +122,7 @@ class PoisonIT {
     send("passed", "eleven");
     StuckMessage stuck = awaitStuck();
     String id = stuck.id();
-    cluster.admin.splitLane(stuck.lane(), 2);
+    ByHand.split(cluster.admin, stuck.lane(), 2);
     send("passed", "12");
     send("behind", "13");
     Wait.until(
@@ -223,6 +231,20 @@ class PoisonIT {
 
   private String refusal(String command) {
     return release.fail(1, command + " --timeout 90s --seeds " + cluster.seeds(), "");
+  }
+
+  /**
+   * Runs a command that begins with one look at the cluster. It is repeated only if it did nothing
+   * because a log had no leader, or a new one that had yet to see the message fail.
+   */
+  private String settled(int status, String command) {
+    Release.Ended ended =
+        Wait.reading(
+            () -> release.run(command + " --timeout 90s --seeds " + cluster.seeds(), ""),
+            it -> assertThat(it.err()).doesNotContainPattern(TOO_EARLY));
+    assertThat(ended.status()).as("braid %s: %s", command, ended).isEqualTo(status);
+    assertThat(ended.err()).doesNotContain("\tat ");
+    return ended.err() + ended.out();
   }
 
   private String ofEveryNode(Function<LocalNode, URI> page) {

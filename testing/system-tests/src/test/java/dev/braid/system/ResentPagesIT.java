@@ -3,7 +3,6 @@ package dev.braid.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.Producer;
-import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.HandlerHealth;
 import dev.braid.protocol.model.Identities;
@@ -72,14 +71,8 @@ class ResentPagesIT {
         var _ = producer.send(Message.of("merchant-" + i, "order", new byte[1_000]));
       }
     }
-    ClusterView view = cluster.admin.cluster();
-    LaneInfo lane = view.lanes().getFirst();
-    LocalNode leader = cluster.processes.node(view.log(lane.log()).orElseThrow().leader());
-    while (wires.size() < CONNECTIONS) {
-      wires.add(Tricks.dial(leader.address(), mallory));
-      wires.getLast().greet();
-      wires.getLast().send(new Request.Prove(SECRET));
-    }
+    LaneInfo lane = cluster.admin.cluster().lanes().getFirst();
+    LocalNode leader = dialLeaderOf(lane, mallory);
 
     long worker = Identities.idOf(SECRET);
     Request status =
@@ -109,6 +102,30 @@ class ResentPagesIT {
     }
     Wait.millis(8_000);
     assertThat(leader.process()).as("the process of the lane's leader").isPresent();
+  }
+
+  /** It begins again if the lead moves during the handshakes, since only a leader grants. */
+  private LocalNode dialLeaderOf(LaneInfo lane, SSLContext mallory) throws IOException {
+    long deadline = System.nanoTime() + Wait.LIMIT.toNanos();
+    while (true) {
+      LocalNode dialled = cluster.processes.node(leaderOf(lane));
+      while (wires.size() < CONNECTIONS) {
+        wires.add(Tricks.dial(dialled.address(), mallory));
+        wires.getLast().greet();
+        wires.getLast().send(new Request.Prove(SECRET));
+      }
+      if (leaderOf(lane) == dialled.id()) {
+        return dialled;
+      }
+      assertThat(dialled.process()).as("the process of the former leader").isPresent();
+      assertThat(System.nanoTime() - deadline).as("the lead keeps moving").isNegative();
+      hangUp();
+      wires.clear();
+    }
+  }
+
+  private int leaderOf(LaneInfo lane) {
+    return cluster.admin.cluster().log(lane.log()).orElseThrow().leader();
   }
 
   private static long grantOf(Wire wire) throws IOException {
