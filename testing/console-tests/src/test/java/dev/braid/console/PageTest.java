@@ -82,8 +82,8 @@ class PageTest {
       until(() -> assertThat(page.text("#lags")).contains("auditstuck on"));
       shop.sale(true);
       until(() -> assertThat(page.text("#braid .labels")).contains("waits for"));
-      until(() -> assertThat(page.text("#braid .place")).contains("audit is here"));
-      assertThat(page.text("#lags")).contains("held for");
+      String held = "#braid .place, #lags"; // In one reading: the next may lack a lane's report.
+      until(() -> assertThat(page.text(held)).contains("audit is here", "held for"));
       record(shop, "refunded");
       record(shop, "closed");
 
@@ -109,14 +109,24 @@ class PageTest {
 
   private void assertOtherPages(Browser page) throws IOException {
     page.click("nav [href='#groups']");
-    until(() -> assertThat(page.text("[data-page=groups]")).contains("ledger-1", "sealed"));
-    assertThat(page.text("[data-page=groups]"))
-        .contains("Stuck message", "IOException: the audit's database is down");
+    until(
+        () ->
+            assertThat(page.text("[data-page=groups]"))
+                .contains("ledger-1", "sealed")
+                .contains("Stuck message", "IOException: the audit's database is down"));
     page.photograph("groups");
 
     page.click("nav [href='#brokers']");
-    until(() -> assertThat(page.text("[data-page=brokers]")).contains("whole lanes that wait"));
-    assertThat(page.text("#health")).contains("degraded");
+    List<String> badgeAndPage = new ArrayList<>();
+    until(
+        () -> {
+          badgeAndPage.clear();
+          badgeAndPage.addAll(page.texts("#health, [data-page=brokers]"));
+          assertThat(badgeAndPage.getLast())
+              .contains("whole lanes that wait")
+              .doesNotContain("has no leader");
+        });
+    assertThat(badgeAndPage.getFirst()).contains("degraded");
     auditIsStuck = false;
     until(() -> assertThat(page.text("#health")).contains("healthy"));
     cluster.node(3).kill();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.server.local.Ports;
+import dev.braid.view.Snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -66,7 +67,7 @@ class CommandLineIT {
   private void topicsAreCreatedAndChanged() {
     braid.text("topic create pay --lanes 1 --retention 7d");
     braid.text("topic alter pay --splitting off --retention-bytes 2GiB --quota 3GiB");
-    assertThat(braid.text("topic list")).containsPattern("pay .* 7d or 2.0 GiB +3.0 GiB +off");
+    assertThat(shown("topic list").out()).containsPattern("pay .* 7d or 2.0 GiB +3.0 GiB +off");
   }
 
   private void lanesAreSplitAndMerged() {
@@ -75,8 +76,8 @@ class CommandLineIT {
     braid.succeed("produce pay --key merchant-1", NUMBERS);
     braid.text("lane merge " + String.join(" ", children.reversed()));
     String merged = awaitOpenLanes(1).getFirst();
-    assertThat(braid.text("lane tree pay")).contains("split 3 ways", "merged into " + merged);
-    assertThat(braid.json("lane tree pay").get("seals").findValuesAsText("kind"))
+    assertThat(shown("lane tree pay").out()).contains("split 3 ways", "merged into " + merged);
+    assertThat(shown("lane tree pay --json").json().get("seals").findValuesAsText("kind"))
         .startsWith("SPLIT")
         .endsWith("MERGE");
   }
@@ -91,21 +92,21 @@ class CommandLineIT {
             assertThat(braid.run("topic describe fair", "").out())
                 .containsPattern("(?s)ANNOUNCED KEY.* 4 +4 "));
     braid.text("key release fair shop");
-    assertThat(braid.json("topic describe fair").get("announced")).isEmpty();
+    assertThat(shown("topic describe fair --json").json().get("announced")).isEmpty();
     braid.text("topic delete fair --force");
   }
 
   private void groupsReadAndSeek() {
     String first = braid.text("consume pay --group ledger --count 10");
     awaitLag(1_990);
-    assertThat(braid.json("group describe pay ledger").findValues("waiting_for"))
+    assertThat(shown("group describe pay ledger --json").json().findValues("waiting_for"))
         .anyMatch(parents -> !parents.isEmpty());
     assertThat(first + braid.text("consume pay --group ledger --count 1990"))
         .isEqualTo(NUMBERS + NUMBERS);
     awaitLag(0);
     braid.text("group seek pay ledger --to 1h");
     awaitLag(2_000);
-    assertThat(braid.text("group list")).containsPattern("ledger +pay +strict +0 +2,000");
+    assertThat(shown("group list").out()).containsPattern("ledger +pay +strict +0 +2,000");
     braid.text("group seek pay ledger --to end");
     awaitLag(0);
     assertThat(braid.text("consume pay --group ledger --idle 1s")).isEmpty();
@@ -229,8 +230,21 @@ class CommandLineIT {
   }
 
   private List<String> awaitOpenLanes(int count) {
-    Wait.until(() -> assertThat(braid.json("topic describe pay").get("lanes")).hasSize(count));
-    return braid.json("topic describe pay").get("lanes").findValuesAsText("lane");
+    JsonNode lanes =
+        Wait.reading(
+            () -> braid.json("topic describe pay").get("lanes"),
+            it -> assertThat(it).hasSize(count));
+    return lanes.findValuesAsText("lane");
+  }
+
+  /** It is run again only while it says itself that it missed a leader. Then it must succeed. */
+  private Release.Ended shown(String command) {
+    Release.Ended ended =
+        Wait.reading(
+            () -> braid.run(command, ""),
+            it -> assertThat(it.err()).doesNotContain(Snapshot.STALE, Snapshot.UNREPORTED));
+    assertThat(ended.status()).as("braid %s: %s", command, ended).isZero();
+    return ended;
   }
 
   private void awaitLag(long messages) {
