@@ -54,14 +54,14 @@ class FalseLagIT {
   @Test
   void controlParkedMessagesAreCountedAsDeadLetters() {
     park(TopicSettings.DEFAULT);
-    Wait.until(() -> assertThat(ledger().parked().getFirst().letters()).isEqualTo(OWED + 1));
+    Wait.until(() -> assertThat(answered().parked().getFirst().letters()).isEqualTo(OWED + 1));
   }
 
   @Test
   void messagesThatAreNeitherHandledNorDeadLetteredAreLag() throws IOException {
     park(TopicSettings.DEFAULT.withQuotaBytes(10_000));
     Wait.millis(5_000);
-    GroupLag lag = ledger();
+    GroupLag lag = answered();
     assertThat(handled).hasValue(0);
     assertThat(lag.group().lagMessages() + lag.parked().getFirst().letters())
         .as("lag and dead letters in%n%s%s", lag.text(), lagMetrics())
@@ -71,12 +71,12 @@ class FalseLagIT {
   @Test
   void aReleasedSubKeyThatHasYetToBeReplayedIsLag() throws IOException {
     park(TopicSettings.DEFAULT);
-    Wait.until(() -> assertThat(ledger().parked().getFirst().letters()).isEqualTo(OWED + 1));
+    Wait.until(() -> assertThat(answered().parked().getFirst().letters()).isEqualTo(OWED + 1));
     worker.close();
-    ParkedRow row = ledger().parked().getFirst();
+    ParkedRow row = answered().parked().getFirst();
     cluster.admin.releaseSubKey(row.lane(), groupId(), row.id(), 0);
     Wait.millis(5_000);
-    GroupLag lag = ledger();
+    GroupLag lag = answered();
     assertThat(handled).hasValue(0);
     assertThat(lag.group().lagMessages())
         .as("lag in%n%s%s", lag.text(), lagMetrics())
@@ -93,8 +93,8 @@ class FalseLagIT {
     cluster.admin.setDeadLetters(TOPIC, "ledger", "dead", DeadLetterPolicy.MANUAL);
     Producer producer = cluster.braid.producer(TOPIC);
     producer.send(Message.of("merchant", "order", new byte[1])).join();
-    Wait.until(() -> assertThat(ledger().stuck()).hasSize(1));
-    StuckMessage stuck = ledger().stuck().getFirst();
+    StuckMessage stuck =
+        Wait.reading(this::ledger, it -> assertThat(it.stuck()).hasSize(1)).stuck().getFirst();
     cluster.admin.deadLetterMessage(stuck.lane(), groupId(), MessageId.parse(stuck.id()));
     send(producer, false);
   }
@@ -165,6 +165,11 @@ class FalseLagIT {
 
   private int groupId() {
     return cluster.snapshot().group(TOPIC, "ledger").id();
+  }
+
+  /** A node that stalls for a second is left out of a reading, which then says "or more". */
+  private GroupLag answered() {
+    return Wait.reading(this::ledger, it -> assertThat(it.group().unansweredLanes()).isZero());
   }
 
   private GroupLag ledger() {

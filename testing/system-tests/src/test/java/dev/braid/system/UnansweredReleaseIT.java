@@ -24,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Tag("slow")
 class UnansweredReleaseIT {
+  private static final String UNREPORTED = "nothing was done: " + Snapshot.UNREPORTED;
+
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
   private Release release;
@@ -48,7 +50,8 @@ class UnansweredReleaseIT {
   @Test
   void whileAllIsWell(@TempDir Path folder) throws Exception {
     park(folder);
-    assertThat(braid("group release pay ledger shop order-1").out()).contains("Released");
+    Release.Ended ended = repeatWhile("group release pay ledger shop order-1", UNREPORTED);
+    assertThat(ended.out()).contains("Released");
   }
 
   private long park(Path folder) throws Exception {
@@ -71,11 +74,17 @@ class UnansweredReleaseIT {
         .producer("pay")
         .send(Message.of("shop", "order-1", "12,50".getBytes(UTF_8)))
         .join();
-    Wait.until(() -> assertThat(ledger().stuck()).hasSize(1));
-    assertThat(braid("group dead-letter pay ledger " + ledger().stuck().getFirst().id()).status())
-        .isZero();
-    Wait.until(() -> assertThat(ledger().parked()).hasSize(1));
-    return ledger().parked().getFirst().lane();
+    GroupLag stuck = Wait.reading(this::ledger, it -> assertThat(it.stuck()).hasSize(1));
+    String command = "group dead-letter pay ledger " + stuck.stuck().getFirst().id();
+    // A new leader knows of a stuck message only once the worker has told it.
+    assertThat(repeatWhile(command, UNREPORTED, "is not stuck on").status()).isZero();
+    GroupLag parked = Wait.reading(this::ledger, it -> assertThat(it.parked()).hasSize(1));
+    return parked.parked().getFirst().lane();
+  }
+
+  /** A command inspects once, and may do so while the lane's log is changing leaders. */
+  private Release.Ended repeatWhile(String command, String... refusals) {
+    return Wait.reading(() -> braid(command), it -> assertThat(it.err()).doesNotContain(refusals));
   }
 
   private GroupLag ledger() {

@@ -1,6 +1,7 @@
 package dev.braid.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.client.BraidException;
@@ -36,7 +37,9 @@ class WideMergeIT {
       assertThatThrownBy(() -> cluster.admin.mergeLanes(openLanes()))
           .isInstanceOf(BraidException.class);
     }
-    cluster.admin.mergeLanes(openLanes().subList(0, Limits.MERGE_LANES));
+    if (isInDoubt(() -> mergeTheFirst(openLanes()))) {
+      Wait.until(() -> finishTheMerge(lanes));
+    }
     checkpointEveryLog();
 
     LocalNode node = cluster.processes.node(3);
@@ -52,10 +55,40 @@ class WideMergeIT {
       int count = open.size();
       for (int i = 0; i < open.size() && count < wanted; i++) {
         int ways = Math.min(32, wanted - count + 1);
-        cluster.admin.splitLane(open.get(i), ways);
+        long lane = open.get(i);
+        var _ = isInDoubt(() -> cluster.admin.splitLane(lane, ways)); // The count will tell.
         count += ways - 1;
       }
       Wait.millis(1_000);
+      awaitOpen(count);
+    }
+  }
+
+  /** The directory hears of a seal after its caller does. */
+  private void awaitOpen(int count) {
+    Wait.until(() -> assertThat(openLanes().size()).as("open lanes").isEqualTo(count));
+  }
+
+  private void mergeTheFirst(List<Long> open) {
+    cluster.admin.mergeLanes(open.subList(0, Limits.MERGE_LANES));
+  }
+
+  /** What was in doubt is the merge itself, or one of the moves before it. */
+  private void finishTheMerge(int lanes) {
+    List<Long> open = openLanes();
+    if (open.size() != lanes - Limits.MERGE_LANES + 1) {
+      assertThatCode(() -> mergeTheFirst(open)).doesNotThrowAnyException();
+    }
+  }
+
+  /** A seal whose log changes leaders is sent again, and may then find its own lanes sealed. */
+  private static boolean isInDoubt(Runnable seal) {
+    try {
+      seal.run();
+      return false;
+    } catch (BraidException e) {
+      assertThat(e).hasMessageContaining("may have been carried out");
+      return true;
     }
   }
 

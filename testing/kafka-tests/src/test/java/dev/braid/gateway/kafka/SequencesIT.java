@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.braid.client.BraidException;
 import dev.braid.protocol.Limits;
 import dev.braid.server.local.LocalNode;
 import java.io.EOFException;
@@ -56,9 +57,25 @@ class SequencesIT {
       try (RawClient client = connect(node)) {
         assertThat(client.produce(topic, keyed, keyless)).containsExactly(NONE, NONE);
       }
-      cluster.admin.splitLane(cluster.openLanes(topic).getFirst().id(), 4);
+      splitTheFirstOf(1 + 3 * (node - 1), 4);
     }
     assertThat(cluster.stored(topic)).hasSize(300);
+  }
+
+  /** A split whose log changes leaders is sent again, and may then find its own lane sealed. */
+  private void splitTheFirstOf(int lanes, int ways) {
+    awaitOpen(lanes);
+    try {
+      cluster.admin.splitLane(cluster.openLanes(topic).getFirst().id(), ways);
+    } catch (BraidException e) {
+      assertThat(e).hasMessageContaining("may have been carried out");
+      awaitOpen(lanes + ways - 1);
+    }
+  }
+
+  /** The directory hears of a seal after its caller does. */
+  private void awaitOpen(int lanes) {
+    KafkaCluster.await(lanes + " open lanes", () -> cluster.openLanes(topic).size() == lanes);
   }
 
   @Test
@@ -273,7 +290,7 @@ class SequencesIT {
         RawClient retry = connect(2);
         RawClient clone = connect(3)) {
       original.produce(topic, one(0, 0, "a"), one(0, 1, "b"), one(0, 2, "c"));
-      cluster.admin.splitLane(cluster.openLanes(topic).getFirst().id(), 2);
+      splitTheFirstOf(1, 2);
       assertThat(retry.produce(topic, one(0, 1, "b"), one(0, 1, "b"))).endsWith(NONE);
       assertThat(clone.produce(topic, one(0, 1, "x"))).containsExactly(REQUEST_TIMED_OUT);
       assertThatThrownBy(() -> clone.produce(topic, one(0, 1, "x")))
