@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.braid.client.Producer;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Message;
+import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.view.GroupLag;
 import dev.braid.view.Snapshot;
+import dev.braid.view.StuckMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,11 +95,13 @@ class ConsumeIT {
       assertThat(starts).as("starts before the other orders are handled").isLessThan(12);
       consume(1, "--exec 'bash program " + how + "' --handler-timeout 3s");
     }
-    Wait.until(() -> assertThat(lag().stuck()).singleElement().matches(it -> it.offset() == 100));
+    List<StuckMessage> stuck =
+        Wait.reading(
+            () -> lag().stuck(),
+            all -> assertThat(all).singleElement().matches(it -> it.offset() == 100));
 
     String skip = "./braid group skip pay fraud %s --timeout 90s --seeds %s";
-    Release.Ended skipped =
-        release.shell(skip.formatted(lag().stuck().getFirst().id(), cluster.seeds()));
+    Release.Ended skipped = release.shell(skip.formatted(stuck.getFirst().id(), cluster.seeds()));
     assertThat(skipped.status()).as(skipped.err()).isZero();
     consume(0, "--exec 'bash program " + how + "' --count " + (waiting - 1));
     assertThat(handled()).hasSize(MESSAGES - 1).doesNotContain(100);
@@ -297,7 +301,9 @@ class ConsumeIT {
 
   /** Exactly. The lag is an estimate once a failing message has a slice of its own. */
   private long owed() {
-    return cluster.admin.inspect(cluster.admin.cluster()).stream()
+    List<NodeReport> reports =
+        Wait.untilNot(List.of(), () -> cluster.admin.inspect(cluster.admin.cluster()));
+    return reports.stream()
         .flatMap(node -> node.lanes().stream())
         .flatMap(lane -> lane.cursors().stream())
         .flatMap(cursor -> cursor.slices().stream())
@@ -312,8 +318,13 @@ class ConsumeIT {
     Wait.until(() -> assertThat(lag().group().lagMessages()).isEqualTo(messages));
   }
 
+  /** A node that stalls for a second is left out of a snapshot, which then shows no lag. */
   private GroupLag lag() {
-    Snapshot now = cluster.snapshot();
-    return GroupLag.of(now, now.topic("pay"), now.group("pay", "fraud"));
+    return Wait.reading(
+        () -> {
+          Snapshot now = cluster.snapshot();
+          return GroupLag.of(now, now.topic("pay"), now.group("pay", "fraud"));
+        },
+        it -> assertThat(it.group().unansweredLanes()).isZero());
   }
 }

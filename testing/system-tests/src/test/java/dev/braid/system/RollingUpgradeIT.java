@@ -20,6 +20,7 @@ import dev.braid.protocol.wire.Request;
 import dev.braid.protocol.wire.Result;
 import dev.braid.server.local.Launch;
 import dev.braid.server.local.LocalNode;
+import dev.braid.view.Snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -90,7 +91,7 @@ class RollingUpgradeIT {
     roll(2, next.jvmFlags(), () -> braid(1, THIS_RELEASE, "cluster upgrade --timeout 4s"));
     cluster.awaitFormat(Format.CURRENT);
     assertThat(filesWithTheNote()).isEmpty();
-    assertThat(braid(0, next.jvmFlags(), "topic list --timeout 90s")).contains(Load.TOPIC);
+    assertThat(listTopics(next.jvmFlags())).contains(Load.TOPIC);
 
     Wait.until(
         () ->
@@ -99,8 +100,7 @@ class RollingUpgradeIT {
     cluster.awaitFormat(NextRelease.FORMAT);
     splitAndMerge();
     Wait.until(() -> assertThat(filesWithTheNote()).contains("/directory", "/checkpoint", ".log"));
-    assertThat(braid(0, next.jvmFlags(NextRelease.TOO_EARLY), "topic list --timeout 90s"))
-        .contains(Load.TOPIC);
+    assertThat(listTopics(next.jvmFlags(NextRelease.TOO_EARLY))).contains(Load.TOPIC);
     Wait.until(this::assertThatRepliesSuitEachClient);
     assertThatThrownBy(() -> cluster.admin.raiseFormat(Format.CURRENT))
         .hasMessageContaining("cannot go back");
@@ -234,6 +234,17 @@ class RollingUpgradeIT {
     return run(grep).out();
   }
 
+  /** Asks again only if the command says that a log, or the controller, was between leaders. */
+  private String listTopics(List<String> release) {
+    List<String> words = List.of("topic", "list", "--timeout", "90s", "--seeds", cluster.seeds());
+    Release.Ended ended =
+        Wait.reading(
+            () -> runMain(release, words),
+            it -> assertThat(it.out()).doesNotContain(Snapshot.STALE, Snapshot.UNREPORTED));
+    assertThat(ended.status()).as("braid %s: %s", words, ended.out()).isZero();
+    return ended.out();
+  }
+
   private String braid(int status, List<String> release, String command) {
     return java(status, release, List.of((command + " --seeds " + cluster.seeds()).split(" ")));
   }
@@ -250,15 +261,19 @@ class RollingUpgradeIT {
   }
 
   private static String java(int status, List<String> flags, List<String> arguments) {
+    Release.Ended ended = runMain(flags, arguments);
+    assertThat(ended.status()).as("braid %s: %s", arguments, ended.out()).isEqualTo(status);
+    return ended.out();
+  }
+
+  private static Release.Ended runMain(List<String> flags, List<String> arguments) {
     List<String> command =
         new ArrayList<>(
             List.of(System.getProperty("java.home") + "/bin/java", "-XX:TieredStopAtLevel=1"));
     command.addAll(flags);
     command.add("dev.braid.cli.BraidMain");
     command.addAll(arguments);
-    Release.Ended ended = run(command);
-    assertThat(ended.status()).as("braid %s: %s", arguments, ended.out()).isEqualTo(status);
-    return ended.out();
+    return run(command);
   }
 
   private static Release.Ended run(List<String> command) {

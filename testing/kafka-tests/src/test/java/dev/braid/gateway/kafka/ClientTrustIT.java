@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.braid.client.BraidException;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.LaneInfo;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -190,13 +192,39 @@ class ClientTrustIT {
 
   private void splitAndMerge() {
     for (Run run : runs) {
-      cluster.admin.splitLane(run.roots.getFirst().id(), 3);
-      cluster.admin.mergeLanes(
-          cluster.openLanes(run.topic).stream()
-              .filter(lane -> lane.range().overlaps(run.roots.getLast().range()))
-              .map(LaneInfo::id)
-              .toList());
+      LaneInfo first = run.roots.getFirst();
+      sealInto(3, run, first, _ -> cluster.admin.splitLane(first.id(), 3));
+      sealInto(1, run, run.roots.getLast(), cluster.admin::mergeLanes);
     }
+  }
+
+  /** If a change of leader hides the outcome, it goes on until the root has so many open lanes. */
+  private static void sealInto(int lanes, Run run, LaneInfo root, Consumer<List<Long>> seal) {
+    try {
+      seal.accept(openLanes(run, root));
+    } catch (BraidException unknown) {
+      assertThat(unknown).hasMessageContaining("may have been carried out");
+      KafkaCluster.await(
+          "the seal that ended with " + unknown,
+          () -> {
+            List<Long> open = openLanes(run, root);
+            try {
+              if (open.size() != lanes) {
+                seal.accept(open);
+              }
+              return true;
+            } catch (BraidException directoryIsBehind) {
+              return false;
+            }
+          });
+    }
+  }
+
+  private static List<Long> openLanes(Run run, LaneInfo root) {
+    return cluster.openLanes(run.topic).stream()
+        .filter(lane -> lane.range().overlaps(root.range()))
+        .map(LaneInfo::id)
+        .toList();
   }
 
   /** Returns how many each client sent. */
