@@ -56,6 +56,15 @@ final class Browser implements AutoCloseable {
         "document.querySelector(arguments[0]).dispatchEvent(new MouseEvent('click'))", selector);
   }
 
+  void clickLargestBundle() {
+    driver.executeScript(
+        """
+        const size = (bundle) => bundle.__data__.lanes.length;
+        const bundles = [...document.querySelectorAll("#braid .bundle")];
+        bundles.sort((a, b) => size(b) - size(a))[0].dispatchEvent(new MouseEvent("click"));
+        """);
+  }
+
   /** From now on, the page gets the same answer whenever it asks for {@code path}. */
   void freeze(String path) {
     driver.executeScript(

@@ -82,8 +82,8 @@ class PageTest {
       until(() -> assertThat(page.text("#lags")).contains("auditstuck on"));
       shop.sale(true);
       until(() -> assertThat(page.text("#braid .labels")).contains("waits for"));
-      String held = "#braid .place, #lags"; // In one reading: the next may lack a lane's report.
-      until(() -> assertThat(page.text(held)).contains("audit is here", "held for"));
+      until(() -> assertThat(page.text("#braid .place")).contains("audit is here"));
+      assertThat(page.text("#lags")).contains("held for");
       record(shop, "refunded");
       record(shop, "closed");
 
@@ -109,11 +109,9 @@ class PageTest {
 
   private void assertOtherPages(Browser page) throws IOException {
     page.click("nav [href='#groups']");
-    until(
-        () ->
-            assertThat(page.text("[data-page=groups]"))
-                .contains("ledger-1", "sealed")
-                .contains("Stuck message", "IOException: the audit's database is down"));
+    until(() -> assertThat(page.text("[data-page=groups]")).contains("ledger-1", "sealed"));
+    assertThat(page.text("[data-page=groups]"))
+        .contains("Stuck message", "IOException: the audit's database is down");
     page.photograph("groups");
 
     page.click("nav [href='#brokers']");
@@ -147,7 +145,7 @@ class PageTest {
       assertThat(page.texts("#braid .bundle")).hasSizeBetween(2, 20);
       page.photograph("two-thousand");
 
-      page.click("#braid .bundle");
+      page.clickLargestBundle(); // Any lane that moves cuts a bundle, so the first may be tiny.
       assertThat(page.text("#scope")).matches("\\d{2,3} open lanes.*");
       page.click("#unzoom");
       assertThat(page.text("#scope")).startsWith("2,0");
