@@ -98,3 +98,15 @@ A full run failed in one test of 479, `SlowSliceLagIT`. That was [a false figure
 - **The heaviest simulations are not held back** until the real classes end. The scripted ones would take the same idle cycles, and `PlantedBugsTest` would end later still.
 - **Ordering `PlantedBugsTest`'s cases gains nothing,** since it runs one hunt at a time, on 12 threads. Several at once would fill the tail, but need more heap, and that was not tried.
 - **A change that deals every seed anew is a risk by itself.** In one run, planted bugs were first found at seeds 157,913 and 119,294 of 400,000, and 1,396 of 3,000.
+
+## Four cores for each class
+
+The next full run failed in another test, `FaultsIT`, which read health a second time and found the controller between two leaders. So two runs in a row failed in one class of real processes, and a different one each time. Mending them one by one would not end that.
+
+- **All 163 classes were read for that kind.** [Twelve changed, and two helpers](test-changes.md#changes-of-leader-between-two-readings).
+- **No two classes are now given the same four cores.** We infer that crowding makes leaders change, and have not measured by how much. From the recorded durations, the real classes should end after 2,500 to 2,900 s, and not 1,700. The simulations take the cycles that this frees, so the whole should take about as long. **No whole run has been timed with it.**
+
+The readers also found these in the product, and nobody has shown them by a run:
+
+- A command that reads a snapshot fails at once while the controller changes leaders, whatever its `--timeout`. Waiting would cost 3 s in every real outage.
+- A split or move by hand that is sent again across a change of leader is refused as "may have been carried out", and `mergeLanes` then stops halfway. `PartitionsIT`, `OutboxRelayIT`, `GroupsUnderFaultsIT` and a few others are exposed to that for about one commit's time in each seal.

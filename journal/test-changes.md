@@ -1519,3 +1519,7 @@ The manual allows a report that lacks the controller or a leader and says so ([m
 | `GoldenBytesTest`, `OldFoldersIT`, `OldHistoryIT` | Cases for format 6 and 0.3.0 | It was not | Stricter. The bytes of formats 4 and 5 are unchanged |
 | `KnownIssuesTest`, `DocumentTest`, `ManualLinksTest` | The first two compare pages with generated ones. The last reads more folders | The lists moved | Stricter. The README now names only losses and wrong answers, and must count the rest |
 | `OpenBugsIT` | A new bug's script may pass, since it shows the bug only sometimes | It was not | As strict: no older case changed |
+
+The three lenient parts were then taken back, as that reader proposed. `PoisonIT` and `UnansweredReleaseIT` repeat a command only while it says that a leader did not answer, and `PageTest` keeps only the change to its badge.
+
+`PageTest.twoThousandLanes…` then failed by itself. It clicked the first bundle, expected 10 to 999 lanes in it, and found 2. The page cuts a bundle at any lane that has split or moved, so the first may have any size. It now clicks the largest, and its assertions are unchanged.

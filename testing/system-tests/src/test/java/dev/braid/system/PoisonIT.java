@@ -32,10 +32,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Poison messages as an operator meets them: through the command line and the metrics. */
 class PoisonIT {
-  /** No message has the ID 1-1. */
-  private static final String TOO_EARLY =
-      Snapshot.STALE + "|nothing was done: |is not stuck on (?!1-1)";
-
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
   private final List<Delivery> booked = new CopyOnWriteArrayList<>();
@@ -55,10 +51,8 @@ class PoisonIT {
 
     send("skipped", "1", "one", "2");
     String id = awaitStuck().id();
-    Wait.until(
-        () ->
-            assertThat(braid("group describe pay ledger"))
-                .containsPattern(id + " +shop +skipped .*NumberFormatException.*\"one\""));
+    assertThat(settled(0, "group describe pay ledger"))
+        .containsPattern(id + " +shop +skipped .*NumberFormatException.*\"one\"");
     Wait.until(
         () ->
             assertThat(ofEveryNode(this::metrics))
@@ -233,15 +227,12 @@ class PoisonIT {
     return release.fail(1, command + " --timeout 90s --seeds " + cluster.seeds(), "");
   }
 
-  /**
-   * Runs a command that begins with one look at the cluster. It is repeated only if it did nothing
-   * because a log had no leader, or a new one that had yet to see the message fail.
-   */
+  /** Repeats a command only while it says that a log's leader did not answer. */
   private String settled(int status, String command) {
     Release.Ended ended =
         Wait.reading(
             () -> release.run(command + " --timeout 90s --seeds " + cluster.seeds(), ""),
-            it -> assertThat(it.err()).doesNotContainPattern(TOO_EARLY));
+            it -> assertThat(it.err()).doesNotContain(Snapshot.STALE, Snapshot.UNREPORTED));
     assertThat(ended.status()).as("braid %s: %s", command, ended).isEqualTo(status);
     assertThat(ended.err()).doesNotContain("\tat ");
     return ended.err() + ended.out();

@@ -50,7 +50,7 @@ class UnansweredReleaseIT {
   @Test
   void whileAllIsWell(@TempDir Path folder) throws Exception {
     park(folder);
-    Release.Ended ended = repeatWhile("group release pay ledger shop order-1", UNREPORTED);
+    Release.Ended ended = onceReported("group release pay ledger shop order-1");
     assertThat(ended.out()).contains("Released");
   }
 
@@ -76,15 +76,15 @@ class UnansweredReleaseIT {
         .join();
     GroupLag stuck = Wait.reading(this::ledger, it -> assertThat(it.stuck()).hasSize(1));
     String command = "group dead-letter pay ledger " + stuck.stuck().getFirst().id();
-    // A new leader knows of a stuck message only once the worker has told it.
-    assertThat(repeatWhile(command, UNREPORTED, "is not stuck on").status()).isZero();
+    assertThat(onceReported(command).status()).isZero();
     GroupLag parked = Wait.reading(this::ledger, it -> assertThat(it.parked()).hasSize(1));
     return parked.parked().getFirst().lane();
   }
 
   /** A command inspects once, and may do so while the lane's log is changing leaders. */
-  private Release.Ended repeatWhile(String command, String... refusals) {
-    return Wait.reading(() -> braid(command), it -> assertThat(it.err()).doesNotContain(refusals));
+  private Release.Ended onceReported(String command) {
+    return Wait.reading(
+        () -> braid(command), it -> assertThat(it.err()).doesNotContain(UNREPORTED));
   }
 
   private GroupLag ledger() {
