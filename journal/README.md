@@ -147,7 +147,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [The guards](guards.md): does each test fail without its guard?
 - [The simulation](simulation.md), its [scripted loads](scripted-loads.md), and [swarm testing](swarm.md): why 100,000 seeds missed 13 bugs
 - [The benchmark's runner and checker](benchmark-runner.md), and [making a large run cheap](large-runs.md)
-- [The last fresh seeds](last-seeds.md)
+- [The last fresh seeds](last-seeds.md), and [the timings and seeds of 0.3.0](last-timings.md)
 - [An hour of chaos](chaos.md)
 - [A fresh machine](fresh-machine.md): every command in the docs, as a newcomer would run it
 - [The independent audit](audit.md), and [changes to fault tests](test-changes.md)

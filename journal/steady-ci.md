@@ -104,7 +104,7 @@ A full run failed in one test of 479, `SlowSliceLagIT`. That was [a false figure
 The next full run failed in another test, `FaultsIT`, which read health a second time and found the controller between two leaders. So two runs in a row failed in one class of real processes, and a different one each time. Mending them one by one would not end that.
 
 - **All 163 classes were read for that kind.** [Twelve changed, and two helpers](test-changes.md#changes-of-leader-between-two-readings).
-- **No two classes are now given the same four cores.** We infer that crowding makes leaders change, and have not measured by how much. From the recorded durations, the real classes should end after 2,500 to 2,900 s, and not 1,700. The simulations take the cycles that this frees, so the whole should take about as long. **No whole run has been timed with it.**
+- **No two classes are now given the same four cores.** We infer that crowding makes leaders change, and have not measured by how much. From the recorded durations, the real classes should end after 2,500 to 2,900 s, and not 1,700. The simulations take the cycles that this frees, so the whole should take about as long. All but the simulations and models then ran with it, beside simulations at idle priority: all 169 jobs passed, in 2,182 s. No whole run has been timed with it.
 
 The readers also found these in the product, and nobody has shown them by a run:
 

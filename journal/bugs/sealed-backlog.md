@@ -3,7 +3,7 @@
 - Status: open
 - Class: Delays
 - Found by: an independent review of c79de7e
-- Summary: In a sale that is more than the cluster can take, its writes can wait over 5 s, and other keys up to 0.3 s
+- Summary: In a sale that is more than the cluster can take, its writes can wait 12 s, and other keys up to 0.5 s
 - Fix: tried
 
 ## How it showed
