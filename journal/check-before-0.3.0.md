@@ -3,7 +3,7 @@
 A model that wrote none of the code played 22 of [the check's](../testing/check/README.md) 62 timetables, in 25 runs. **Of 3,323,572 messages, none was lost, stored twice, reordered or skipped, and no answer was false.**
 It found one new way for a producer to stop, and two delays. Ten runs broke the 5 s, and every run missed the 50 ms in some second.
 
-The first four runs were on 00677840, and the rest on fc532dbf. **No run was judged on b10d0b1d,** which adds the producer's fix.
+The first four runs were on 00677840, and the rest on fc532dbf. Six more [followed the producer's fix](#repeated-on-the-final-code).
 Four ran at a time, on five cores each. The machine's other 12 cores had other work. The tester's own builds and tests shared the check's cores for about six of its 26 minutes.
 
 ## What ran
@@ -94,14 +94,19 @@ Two suspects were cleared. `letters` and `hangs` did not wait for ever on the ne
 
 G1.7, G1.10, G1.12, G1.15, G9.2, O2, O8, O13, O16 and J2 were not judged. Nor was any client but Java's, nor TLS.
 
+## Repeated on the final code
+
+One of the code's authors then played six runs on 71ff25fb, with the same judge: `retries` with and without log threads, `restarts`, `tls:apart`, `kafka:restless` and `grpc:apart`. That makes 26 timetables in all.
+Of their 716,043 messages, none was lost, stored twice or reordered, and no producer stopped. Every run missed the 50 ms in some second. Two broke the 5 s: `restarts` waited up to 11.6 s in hasty restarts, and `grpc` 6.4 s beside a frozen gateway.
+
 ## What is left
 
-These 40 were not played. `retries` comes first, since the fix touches it. That takes about 40 minutes on 20 cores.
+These 36 were not played. They take about 35 minutes on 20 cores.
 
 ```sh
-testing/check/run retries:apart retries \
-  restarts grpc:apart kafka:restless eras mixups:apart tight:restless stragglers members:apart backups declared:restless \
+testing/check/run \
+  eras mixups:apart tight:restless stragglers members:apart backups declared:restless \
   cloned:apart large:restless workers:apart requests turns:apart mounts restores:apart announced:restless frozen:apart \
   clocks:restless operated:apart readmit:restless alters waiting rejects:apart archives_brief mirrors_brief connections:restless \
-  tls:apart kafka_cut kafka_sale kafka_python zones minority twelve mtu syn narrow superseded replaced
+  kafka_cut kafka_sale kafka_python zones minority twelve mtu syn narrow superseded replaced
 ```
