@@ -1,6 +1,6 @@
 # The timings and seeds of 0.3.0
 
-All runs were of 71ff25fb, one after another on a VM of 32 cores that ran nothing else. Its host was crowded at times. [The manual](../docs/performance.md) has the figures, and every run that was made is there. Each was safe.
+All runs were of 71ff25fb, one after another on a VM of 32 cores that ran nothing else. Its host was crowded at times. [The manual](../docs/performance.md) has the figures of every run but `steady`'s. Each was safe.
 
 ## What they say
 
@@ -9,9 +9,10 @@ All runs were of 71ff25fb, one after another on a VM of 32 cores that ran nothin
 - **Brokers' and clients' CPU rose from about 86 s a million to 94.** Nearly all of that is the brokers'. We guess that the threads which a node now has cost that much, and that six nodes on one machine then [wait for cores](short-of-cores.md). That is not traced.
 - **The new code is better where the old one collapsed.** In `sale-beyond-the-ledger`, other keys had 115 ms, where 0.2.0 has had 6 and 9 s, and the ledger was 96% busy during the backlog. `dense-sale` at 60,000 a second for each node kept up, and its worst second was 70 ms. Neither was run on 0.2.0 this time.
 - **`failover-at-peak` met its aims in its one run,** with 37 ms and no write over 1 s. Earlier runs gave 94 to 664 ms, so one run does not settle it.
+- **An ordinary day costs more too.** In one pair of `steady`, brokers took 145 CPU seconds a million, against 121 on 0.2.0. Median delivery was 7.9 ms against 7.3, and other keys' worst second 18 against 55.
 - **`oversized-sale` and `bulk` at a million are still missed by far.**
 
-Not run: the second and third seeds of the harder loads, `dense-sale` at its full rate, `bulk` at half a million, `steady`, `announced-cliff`, and the sale with a copy for Kafka's consumers.
+Not run: the second and third seeds of the harder loads, `dense-sale` at its full rate, `bulk` at half a million, `announced-cliff`, and the sale with a copy for Kafka's consumers.
 
 ## Fresh seeds
 

@@ -1523,3 +1523,6 @@ The manual allows a report that lacks the controller or a leader and says so ([m
 The three lenient parts were then taken back, as that reader proposed. `PoisonIT` and `UnansweredReleaseIT` repeat a command only while it says that a leader did not answer, and `PageTest` keeps only the change to its badge.
 
 `PageTest.twoThousandLanes…` then failed by itself. It clicked the first bundle, expected 10 to 999 lanes in it, and found 2. The page cuts a bundle at any lane that has split or moved, so the first may have any size. It now clicks the largest, and its assertions are unchanged.
+
+Another model then read those three tests as they now stand, and found no limit, load or seed changed. It judged the largest bundle as strict as the first.
+It judged the rest **slightly more lenient,** where the first reader had accepted or proposed them: they wait out an answer which says that a leader is missing, without proving that one changed. `PoisonIT` also matches two commands' standard error now. Those were kept, since the manual allows such an answer, and the first whole one is judged.
