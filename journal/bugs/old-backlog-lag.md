@@ -1,9 +1,8 @@
 # old-backlog-lag
 
-- Status: open
+- Status: fixed
 - Class: Wrong answers
 - Found by: the fix of [slow-slice-lag](slow-slice-lag.md)
-- Summary: While every slice of a lane is behind, the lag in messages may miss a slow order's backlog that is older than two segments
 
 ## How it showed
 
@@ -11,12 +10,20 @@ One slow order has a backlog, and then every other slice of its lane falls 3 s b
 
 ## Cause
 
-`Lag` counts a slice that is behind only while another is not. Otherwise it samples the index, but only the part that is in memory. The rest is estimated from the slice's share of recent pages.
+`Lag` counted a slice that was behind only while another was not. Otherwise it sampled the index, but only the part that is in memory. The rest was estimated from the slice's share of recent pages.
 
 ## Fix
 
-In `Lag.toCount`, count every slice that is 3 s behind the foremost. That has not been built.
-Its condition held in 8 of 60 simulated seeds, and its further reads would deal those anew, and some scripted cases too. There was no time to run them all again before the release.
+All that lies beyond the foremost slice is owed, whatever the shares are. So shares can be wrong only between a slice and the foremost. A slice that is 3 s behind is now counted if that stretch is over a tenth of its way to the lane's end.
+
+| Option | Why not |
+| --- | --- |
+| Count a slice that is 3 s behind the foremost | A burst can put thousands of messages between two slices that are a second apart |
+| Count every slice that is 3 s behind | A count takes many reads, so it is stale for a backlog that is being drained. Shares are right there, and cost nothing |
+
+## Cost
+
+A lane whose slices are all behind, and far apart, now has its index read too: at most 8 MB a second for each lane and group.
 
 ## Test
 

@@ -1,9 +1,8 @@
 # slow-order-stops-its-lane
 
-- Status: open
+- Status: fixed
 - Class: Delays
 - Found by: tracing a failure of `SlowSliceLagIT`
-- Summary: A slow order with a backlog, and a handler that takes one message at a time, can stop a group's delivery of the whole lane for up to 20 s, again and again
 
 ## How it showed
 
@@ -11,14 +10,15 @@ One order had 3,000 messages that took a second each, and had been given a slice
 
 ## Cause
 
-`Balancer.isCaughtUp` takes the slow slice for caught up. Its `workNanos` is its share of recent pages times the group's typical cost, and came to about 1 ms for 2,900 s of work. Its worker reads nothing ahead, and so reports no queue.
-So the leader tries to rejoin it. That stops every slice of the lane at one offset, which the slow one cannot reach. For an isolated slice each attempt waits [twice as long](slices-never-rejoin.md), up to 20 s. For any other it is 20 ms.
+`Balancer.isCaughtUp` took the slow slice for caught up. Its `workNanos` is its share of recent pages times the group's typical cost, and came to about 1 ms for 2,900 s of work. Its worker reads nothing ahead, and so reports no queue.
+So the leader tried to rejoin it. That stops every slice of the lane at one offset, which the slow one cannot reach. For an isolated slice each attempt waits [twice as long](slices-never-rejoin.md), up to 20 s. For any other it is 20 ms.
 
 ## Fix
 
-[A patch](../trials/slow-order/no-rejoin-while-behind.patch) rejoins no slice whose oldest message is 3 s old. The test's longest wait is then 1.9 s.
-It has not been merged, since it changed the traces of 9 seeds in 60, though all passed, and there was no time to run them all again before the release.
+A slice whose oldest message is 3 s old is not caught up, whatever the estimate says. That age is known exactly.
+
+The estimate itself stays. To mend it takes both a count of the slice and the cost of its own calls, which no worker reports. Cuts, seals and merges go by it too, and one order cannot be cut.
 
 ## Test
 
-`SlowOrderRejoinTest`. Its mark accepts a pass, since two other seeds, with three workers, showed no such stop.
+`SlowOrderRejoinTest`.

@@ -18,7 +18,7 @@ A slice is counted too if it is 3 s behind while another of its lane is not. A c
 
 That left the estimate standing where all are behind, on the wrong guess that their shares then add up to the lane. They do so only if the slices stand at about one offset.
 `SlowSliceLagIT` later showed 699 of 3,141: the other slices had [paused](slow-order-stops-its-lane.md) for over 3 s, so the slow order's count was dropped. Two of four runs that printed the lag throughout had such spells.
-A slice that is 3 s behind the foremost, and has no whole count, is now sampled from the index in memory. [An older backlog](old-backlog-lag.md) is still estimated.
+A slice that is 3 s behind the foremost, and has no whole count, is now sampled from the index in memory. [An older backlog](old-backlog-lag.md) was still estimated.
 
 ## Cost
 

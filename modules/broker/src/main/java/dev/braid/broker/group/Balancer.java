@@ -154,14 +154,18 @@ final class Balancer {
 
   private static boolean isJoinable(LaneDelivery delivery, SliceSender sender) {
     return sender.isActive()
-        && isCaughtUp(sender)
+        && isCaughtUp(delivery, sender)
         && !sender.hasStraggler()
         && !(sender instanceof ReplaySender)
         && delivery.failures.attemptsOf(sender) == 0;
   }
 
-  private static boolean isCaughtUp(SliceSender sender) {
-    return sender.worker != 0 && sender.workNanos() < CAUGHT_UP_NANOS && sender.serial.isBrief();
+  /** Its work is estimated from recent pages and typical calls, which miss an old, slow backlog. */
+  private static boolean isCaughtUp(LaneDelivery delivery, SliceSender sender) {
+    return sender.worker != 0
+        && sender.workNanos() < CAUGHT_UP_NANOS
+        && sender.serial.isBrief()
+        && !delivery.lag.isBehind(sender);
   }
 
   private boolean mayRejoin(LaneDelivery delivery) {
@@ -175,7 +179,7 @@ final class Balancer {
     return senders.size() > 1
         && hasSettled(delivery)
         && loadOf(delivery.groupLane) < IDLE
-        && senders.stream().allMatch(Balancer::isCaughtUp);
+        && senders.stream().allMatch(sender -> isCaughtUp(delivery, sender));
   }
 
   /** What the lane's arrivals alone would make of one worker's time. */

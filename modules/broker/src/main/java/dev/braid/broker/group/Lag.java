@@ -19,14 +19,16 @@ import java.util.Map;
  * not yet dead letters, and the dead letters that have been released.
  *
  * <p>A slice's part is estimated from its share of recent pages. That says nothing of a slice that
- * is left behind while the others go on, so those are counted, as are parked sub-keys. Until its
- * count is whole, or while the others are behind too, such a slice is sampled from the index.
+ * the others have left behind, so those are counted, as are parked sub-keys. Until its count is
+ * whole, such a slice is sampled from the index.
  */
 final class Lag {
   private static final long STEP_NANOS = 100 * Clock.MILLISECOND;
 
-  /** A slice this far behind, beside one that is not, has been left behind. */
   private static final long BEHIND_MILLIS = 3_000;
+
+  /** The part of the lag that may rest on the shares of slices that stand at different offsets. */
+  private static final double TOLERANCE = 0.1;
 
   private final LeaderContext context;
   private final GroupLane groupLane;
@@ -95,13 +97,13 @@ final class Lag {
 
   private Map<Subject, Owed> toCount() {
     Map<Subject, Owed> owed = new LinkedHashMap<>();
-    boolean anyIsLive = slices.senders().stream().anyMatch(sender -> !isBehind(sender));
+    long foremost = foremost();
     for (SliceSender sender : slices.senders()) {
       if (slices.senders().size() > 1
           && (sender instanceof ReplaySender
               || sender instanceof HeldSender
               || failures.attemptsOf(sender) > 0
-              || (anyIsLive && isBehind(sender)))) {
+              || isLeftBehind(sender, foremost))) {
         owed.put(Subject.of(sender), new Owed(nextOf(sender), groupLane.lane.end()));
       }
     }
@@ -117,15 +119,22 @@ final class Lag {
     return owed;
   }
 
-  private boolean isBehind(SliceSender sender) {
-    return behindMillis(sender) > BEHIND_MILLIS;
+  private long foremost() {
+    return slices.senders().stream().mapToLong(this::nextOf).max().orElseThrow();
   }
 
-  /** A group that retention has overtaken may stand before the lane's start. */
-  private long behindMillis(SliceSender sender) {
+  /** All that lies beyond the foremost slice is owed, so shares can be wrong only before it. */
+  private boolean isLeftBehind(SliceSender sender, long foremost) {
+    long next = nextOf(sender);
+    return foremost - next > TOLERANCE * (groupLane.lane.end() - next) && isBehind(sender);
+  }
+
+  /** By the age of its oldest message, which rests on no estimate. */
+  boolean isBehind(SliceSender sender) {
     LaneIndex index = groupLane.lane.index();
+    // A group that retention has overtaken may stand before the lane's start.
     long next = Math.max(nextOf(sender), index.start());
-    return next < index.end() ? context.logMillis() - index.millisAt(next) : 0;
+    return next < index.end() && context.logMillis() - index.millisAt(next) > BEHIND_MILLIS;
   }
 
   /** Exact, where {@link #messages} is an estimate. */
@@ -136,14 +145,14 @@ final class Lag {
   long messages() {
     List<SliceSender> senders = slices.senders();
     double total = senders.stream().mapToDouble(sender -> sender.share.value()).sum();
-    long foremostMillis = senders.stream().mapToLong(this::behindMillis).min().orElse(0);
+    long foremost = foremost();
     double lag = 0;
     for (SliceSender sender : senders) {
       long counted = counted(Subject.of(sender), sender.handled());
       double share = total == 0 ? 1 : sender.share.value() / total;
       boolean whole =
           counted > 0 && counts.get(Subject.of(sender)).hasEndedAPassOver(sender.handled());
-      lag += whole ? counted : Math.max((double) counted, estimate(sender, share, foremostMillis));
+      lag += whole ? counted : Math.max((double) counted, estimate(sender, share, foremost));
     }
     for (ParkedSubKey parked : groupLane.cursor().parking().subKeys()) {
       lag += counts.isEmpty() ? 0 : counted(Subject.of(parked), parked.offset());
@@ -153,10 +162,10 @@ final class Lag {
   }
 
   /** Shares add up to the lane only for slices that keep pace with each other. */
-  private double estimate(SliceSender sender, double share, long foremostMillis) {
+  private double estimate(SliceSender sender, double share, long foremost) {
     LaneIndex index = groupLane.lane.index();
     long next = nextOf(sender);
-    if (behindMillis(sender) - foremostMillis <= BEHIND_MILLIS) {
+    if (!isLeftBehind(sender, foremost)) {
       return (groupLane.lane.end() - next) * share;
     }
     long inMemory = Math.max(next, index.recentStart());

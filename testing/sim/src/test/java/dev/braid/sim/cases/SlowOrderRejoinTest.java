@@ -3,7 +3,6 @@ package dev.braid.sim.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.broker.Tuning;
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.log.LogSettings;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Clock;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Test;
 /** A slow order that has a slice of its own holds up no other order of its lane. */
 class SlowOrderRejoinTest {
   @Test
-  @KnownBug(value = "slow-order-stops-its-lane", failure = "longest wait", sometimes = true)
   void othersWaitForNoMoreThanAFewOfItsCalls() {
     TopicSettings byHand = TopicSettings.DEFAULT.withSplitting(false);
     Shop shop = new Shop(1, 1, 1, byHand, LogSettings.DEFAULT, Tuning.DEFAULT);
