@@ -1,9 +1,8 @@
 # busy-program-starves-its-producer
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: a tester (a model)
-- Summary: In a Python program that keeps the interpreter's lock for 3 s between sends, the producer never gets a stream, and its sends fail at their deadline on a healthy cluster
 
 ## How it showed
 
@@ -22,8 +21,15 @@ It is the producer's side of [short-native-calls-lose-the-stream](short-native-c
 
 ## Fix
 
-None was built. It needs both sides: a gateway that waits longer for `open` while pings come, and a client that discounts its own lateness. No send is wrongly confirmed.
+`send` leaves the lock to the producer's threads when their ticks show that they have been starved: it waits for its receipts, for half as long as they waited, and 1 s at most. In `braid.aio`, `drain` does so. The client also discounts that time from the gateway's silence.
+
+Longer timeouts on both sides were the first plan, and were not built. Sends waited 16 s with calls of 1 s, so with calls of 3 s even a stream that was never given up would have opened close to the deadline.
+
+## Cost
+
+On a healthy cluster that wait is one commit. In an outage, such a program loses up to a third of its time.
+A program that keeps the lock for a whole deadline, and never calls its producer, still has its sends fail.
 
 ## Test
 
-[Its script](../../testing/repro/gateways/busy-program-starves-its-producer).
+`test_a_program_that_keeps_the_lock_between_sends_has_them_saved`, in `clients/test`. In [its script](../../testing/repro/gateways/busy-program-starves-its-producer) none of 72 sends failed, and each took under 0.1 s.

@@ -19,6 +19,8 @@ from ._types import BraidError, Message, NumberConflictError, Receipt, SendError
 _SILENCE_SECONDS = 2
 _MOST_SILENCE_SECONDS = 16
 _RESEND_SECONDS = 300
+_STARVED_SECONDS = 0.6
+_MOST_YIELD_SECONDS = 1
 _REQUEST_RECORDS = 1000
 _REQUEST_BYTES = 60_000
 _SEND_OVERHEAD_BYTES = 2048
@@ -53,6 +55,31 @@ class _Send:
     maybe_stored: bool
 
 
+class _Starvation:
+    """Tells from the gaps between a producer's ticks that its threads have waited for the interpreter's lock."""
+
+    def __init__(self) -> None:
+        self.yielded_at = self._ticked_at = time.monotonic()
+        self._last_gap = 0.0
+
+    def tick(self) -> float:
+        """Returns the gap before it, if that was too long; or else 0."""
+        now = time.monotonic()
+        gap, self._ticked_at = now - self._ticked_at, now
+        self._last_gap = gap if gap > _STARVED_SECONDS else 0
+        return self._last_gap
+
+    def rest(self) -> None:
+        """The gap before the next tick is by choice."""
+        self._ticked_at, self._last_gap = float("inf"), 0
+
+    def owed_seconds(self) -> float:
+        """For how long the program should now leave the lock to them."""
+        now = time.monotonic()
+        gap = min(max(self._last_gap, now - self._ticked_at), now - self.yielded_at)
+        return min(gap / 2, _MOST_YIELD_SECONDS) if gap > _STARVED_SECONDS else 0
+
+
 class Sender:
     """Any thread may use it. `dispatch` runs the task that completes some futures, wherever they need that."""
 
@@ -75,6 +102,7 @@ class Sender:
         self._dispatch = dispatch
         self._gateways = Gateways(cluster)
         self._clock = ElapsedClock()
+        self._starvation = _Starvation()
         self._process = os.getpid()
         self._born_nanos = time.monotonic_ns()
         self._lock = threading.RLock()
@@ -136,10 +164,20 @@ class Sender:
     def has_room(self) -> bool:
         return self._held_bytes <= self._options.buffer_bytes
 
+    def should_wait(self) -> bool:
+        return not self.has_room() or self._starvation.owed_seconds() > 0
+
     def await_room(self) -> None:
-        """A callback of a send does not wait, since its thread is the one that makes room."""
-        if not self.has_room() and not getattr(_this_thread, "in_callback", False):
+        """A callback of a send does not wait, since its thread is the one that makes room.
+
+        Opening a stream takes dozens of turns at the interpreter's lock. So a program that keeps that for long also
+        waits a little for its receipts, or each turn would come only after another such stretch.
+        """
+        if self.should_wait() and not getattr(_this_thread, "in_callback", False):
             with self._lock:
+                if seconds := self._starvation.owed_seconds():
+                    self._answered.wait_for(lambda: not self._unanswered, seconds)
+                    self._starvation.yielded_at = time.monotonic()
                 self._answered.wait_for(self.has_room)
 
     def flush(self) -> None:
@@ -185,7 +223,9 @@ class Sender:
                         self._stream.close()
                         self._stream = _Stream(self)
                 self._check_deadline()
+                self._starvation.rest()
                 self._gateways.back_off()
+                self._starvation.tick()
         except BaseException as e:
             self._end(e if isinstance(e, BraidError) else BraidError("INTERNAL", repr(e)))
 
@@ -341,11 +381,15 @@ class _Stream:
 
     def on_tick(self) -> None:
         sender, now = self._sender, time.monotonic()
+        starved = sender._starvation.tick()
         self._progress_at = self._progress_at or now
         if self._closed:
             raise BraidError("ABORTED", "the producer was closed")
         sender._check_deadline()
         oldest = sender._oldest()
+        if oldest and starved:  # That time was no silence of the gateway's. Some counts, so that a dead one is left.
+            discounted = max(self._progress_at, oldest.sent_at) + starved - _STARVED_SECONDS
+            self._progress_at = min(discounted, now)
         if oldest and now - max(self._progress_at, oldest.sent_at) > sender._silence:
             if self._stamp or sender._gateways.failures + 1 >= sender._gateways.count():  # The cluster may be slow.
                 sender._silence = min(2 * sender._silence, _MOST_SILENCE_SECONDS)

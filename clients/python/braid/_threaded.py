@@ -64,7 +64,10 @@ class Producer(_AnyProducer):
         super().__init__(cluster, topic, None, options)
 
     def send(self, message: Message) -> Future[Receipt]:
-        """Waits only while the buffer is full. The future completes when the message is fsynced on a majority."""
+        """The future completes when the message is fsynced on a majority.
+
+        It waits while the buffer is full, and for up to 1 s if the program has just kept the interpreter's lock.
+        """
         return self._send(None, message)
 
 
@@ -79,7 +82,7 @@ class NamedProducer(_AnyProducer):
         super().__init__(cluster, topic, require_name(name), options)
 
     def send(self, number: int, message: Message) -> Future[Receipt]:
-        """Numbers must rise. It waits only while the buffer is full."""
+        """Numbers must rise. It waits as `Producer.send` does."""
         return self._send(number, message)
 
 

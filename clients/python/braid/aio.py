@@ -59,8 +59,8 @@ class _AnyProducer:
         return future
 
     async def drain(self) -> None:
-        """Waits while the buffer is full. Call it between sends whose futures are not awaited."""
-        if not self._sender.has_room():
+        """Waits as `braid.Producer.send` would. Call it between sends whose futures are not awaited."""
+        if self._sender.should_wait():
             await _in_own_thread(self._sender.await_room)
 
     async def flush(self) -> None:

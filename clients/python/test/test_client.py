@@ -197,6 +197,15 @@ class ClientTest(unittest.TestCase):
             ids = [producer.send(PAYMENT).result().id]
             self.assertEqual([it.id for it in read(self.topic, 2, before=block)], ids)
 
+    def test_a_program_that_keeps_the_lock_between_sends_has_them_saved(self):
+        with Producer(CLUSTER, self.topic) as producer:
+            ctypes.PyDLL(None).sleep(3)
+            first = producer.send(PAYMENT)
+            while not first.done():  # It would be by failing, at its deadline.
+                ctypes.PyDLL(None).sleep(3)
+                producer.send(PAYMENT)
+            self.assertEqual(first.result().status, Status.STORED)
+
     def test_a_forked_child_saves_its_message_or_is_told_why_it_cannot(self):
         def send_or_be_refused():
             try:
