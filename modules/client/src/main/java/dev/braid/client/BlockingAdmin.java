@@ -7,6 +7,7 @@ import static dev.braid.client.AdminResults.interrupted;
 import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Founder;
+import dev.braid.client.core.IdleLinks;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
@@ -55,6 +56,7 @@ final class BlockingAdmin implements Admin {
   private static final Duration DETOUR = Duration.ofMinutes(1);
 
   private final Map<Integer, Long> failedLeaders = new ConcurrentHashMap<>();
+  private final IdleLinks idle = new IdleLinks();
   private final Host host;
   private final Contact contact;
   private final Duration timeout;
@@ -435,7 +437,7 @@ final class BlockingAdmin implements Admin {
 
   @Override
   public void close() {
-    // Each call closes its own connection.
+    // Its connections close by themselves.
   }
 
   private ClusterView describe(boolean current) {
@@ -458,7 +460,7 @@ final class BlockingAdmin implements Admin {
   }
 
   private CompletableFuture<Result> start(Contact nodes, Operation operation, Duration limit) {
-    return start(end -> Call.start(host, nodes, operation, Waits.nanos(limit), end)::cancel);
+    return start(end -> Call.start(host, nodes, idle, operation, Waits.nanos(limit), end)::cancel);
   }
 
   /** The exchange is given its callback, and returns what cancels it. */

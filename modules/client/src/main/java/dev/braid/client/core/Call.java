@@ -1,6 +1,7 @@
 package dev.braid.client.core;
 
 import dev.braid.protocol.TokenBucket;
+import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Clock;
@@ -40,7 +41,12 @@ public final class Call implements Link.Listener {
   /** In an outage every client fetches a map, and each attempt is a new connection. */
   private final TokenBucket refetches = new TokenBucket(Clock.SECOND / 4, 6);
 
+  /** Null if each attempt has a connection of its own. */
+  private final IdleLinks idle;
+
+  /** Null between two attempts, if the last one's has been kept. */
   private Link link;
+
   private Address asked;
   private long askedAt;
   private int welcomedBy;
@@ -62,7 +68,13 @@ public final class Call implements Link.Listener {
   private String refusal = "";
 
   private Call(
-      Host host, Contact contact, Operation operation, long timeoutNanos, Consumer<Result> done) {
+      Host host,
+      Contact contact,
+      IdleLinks idle,
+      Operation operation,
+      long timeoutNanos,
+      Consumer<Result> done) {
+    this.idle = IdleLinks.serve(operation) ? idle : null;
     this.host = host;
     this.contact = contact;
     this.operation = operation;
@@ -82,7 +94,18 @@ public final class Call implements Link.Listener {
   /** Calls back once, with the answer or with {@link Result.Failed}. */
   public static Call start(
       Host host, Contact contact, Operation operation, long timeoutNanos, Consumer<Result> done) {
-    Call call = new Call(host, contact, operation, timeoutNanos, done);
+    return start(host, contact, null, operation, timeoutNanos, done);
+  }
+
+  /** The same, and it may use an earlier call's connection. */
+  public static Call start(
+      Host host,
+      Contact contact,
+      IdleLinks idle,
+      Operation operation,
+      long timeoutNanos,
+      Consumer<Result> done) {
+    Call call = new Call(host, contact, idle, operation, timeoutNanos, done);
     call.askNextSeed();
     return call;
   }
@@ -96,7 +119,9 @@ public final class Call implements Link.Listener {
   /** Makes no further attempt, and does not call back. What it has sent may still take effect. */
   public void cancel() {
     cancelled = true;
-    link.close();
+    if (link != null) {
+      link.close();
+    }
   }
 
   /** Once every seed has failed it, in whatever way, spares take turns with them. */
@@ -117,7 +142,13 @@ public final class Call implements Link.Listener {
   private void ask(Address address) {
     asked = address;
     askedAt = host.loop().nanos();
-    begin(new Link(host, contact, contact.clusterId().get(), Ids.NO_NODE, address, this));
+    Link kept = idle == null ? null : idle.take(address, this);
+    if (kept == null) {
+      begin(new Link(host, contact, contact.clusterId().get(), Ids.NO_NODE, address, this));
+    } else {
+      welcomedBy = kept.welcomedBy();
+      begin(kept);
+    }
   }
 
   /** If the node did not answer last time, the one that named it carries the call there. */
@@ -138,9 +169,7 @@ public final class Call implements Link.Listener {
     if (!awaitsWelcome) {
       attempt.send(request());
     }
-    host.loop()
-        .schedule(
-            Math.min(ATTEMPT_NANOS, Math.max(0, deadline - host.loop().nanos())), attempt::abandon);
+    attempt.abandonIn(Math.min(ATTEMPT_NANOS, Math.max(0, deadline - host.loop().nanos())));
   }
 
   private Request request() {
@@ -186,7 +215,7 @@ public final class Call implements Link.Listener {
       link.send(request());
       return;
     }
-    link.close();
+    release(result);
     if (result instanceof Result.Redirect redirect) {
       if (redirects++ < REDIRECTS_WITHOUT_PAUSE) {
         follow(redirect);
@@ -216,6 +245,19 @@ public final class Call implements Link.Listener {
     }
   }
 
+  /** A new connection has the credentials of its day, and learns if the format has been raised. */
+  private void release(Result result) {
+    if (idle == null
+        || result instanceof Result.Failed
+        || link.isTunnel()
+        || link.format() != Format.CURRENT) {
+      link.close();
+    } else {
+      idle.keep(link);
+      link = null;
+    }
+  }
+
   private boolean mayHaveEffect() {
     return ticket.isPresent()
         || (operation instanceof Operation.OnLane && !(operation instanceof Operation.Reading));
@@ -237,7 +279,7 @@ public final class Call implements Link.Listener {
 
   @Override
   public void onLost(Link lost) {
-    if (!lost.wasWelcomed() && !lost.isTunnel()) {
+    if ((!lost.wasWelcomed() || lost.heardAt() < askedAt) && !lost.isTunnel()) {
       unreachable.add(asked);
       if (host.loop().nanos() - askedAt > ATTEMPT_NANOS / 2) { // A quick refusal costs nothing.
         contact.silent().onSilent(asked, host.loop().nanos());

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Address;
+import dev.braid.protocol.model.Page;
+import dev.braid.protocol.model.Range;
 import dev.braid.protocol.wire.Operation;
 import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Reply;
@@ -18,7 +20,9 @@ import org.junit.jupiter.api.Test;
 class CallTest {
   private static final long COPY = 7;
   private static final long ORIGINAL = 8;
+  private static final Result PAGE = new Result.Messages(new Page(1, 0, 1, new byte[0]));
 
+  private final IdleLinks idle = new IdleLinks();
   private final FakeHost fake = new FakeHost();
   private final Contact contact = new Contact(Address.parseAll("copy:1"), "");
   private final List<Result> results = new ArrayList<>();
@@ -76,6 +80,68 @@ class CallTest {
     refuseThrice();
 
     assertThat(fake.addresses).hasSize(4).containsOnly(new Address("leader", 3));
+  }
+
+  @Test
+  void searchesShareAConnectionWhoseEarlierTimersHaveNoHoldOnIt() {
+    search();
+    welcome(0, COPY);
+    answer(0, PAGE);
+    List<Runnable> earlier = List.copyOf(fake.timers);
+    search();
+    earlier.forEach(Runnable::run);
+    answer(0, PAGE);
+
+    assertThat(fake.dialled).hasSize(1);
+    assertThat(results).hasSize(2).allMatch(Result.Messages.class::isInstance);
+  }
+
+  @Test
+  void aConnectionIsNotUsedAgainAfterAFailureOrOnceItHasIdledOrClosed() {
+    search();
+    welcome(0, COPY);
+    answer(0, Result.Failed.of(Problem.Code.INVALID, "no"));
+    search();
+    welcome(1, COPY);
+    answer(1, PAGE);
+    runTimers();
+    search();
+    welcome(2, COPY);
+    answer(2, PAGE);
+    fake.dialled.get(2).onClosed(fake);
+    search();
+
+    assertThat(fake.dialled).hasSize(4);
+  }
+
+  @Test
+  void aLateCancelLeavesTheNextCallItsConnection() {
+    Call first = search();
+    welcome(0, COPY);
+    answer(0, PAGE);
+    search();
+    first.cancel();
+    answer(0, PAGE);
+
+    assertThat(results).hasSize(2);
+  }
+
+  @Test
+  void aNodeThatFallsSilentOnAKeptConnectionIsRememberedAsSilent() {
+    search();
+    welcome(0, COPY);
+    answer(0, PAGE);
+    fake.now++;
+    search();
+    fake.now += 2 * SECOND;
+    runTimers();
+
+    assertThat(contact.silent().at(fake.now)).containsExactly(new Address("copy", 1));
+  }
+
+  private Call search() {
+    var search = new Operation.SearchLane(1, Range.ALL, 0, 1);
+    return Call.start(fake.host, contact, idle, search, 30 * SECOND, results::add);
   }
 
   private void refuseThrice() {
