@@ -189,11 +189,12 @@ public final class LiveReader {
 
   private boolean read(LiveLanes.Located lane) {
     LaneExtent extent = lane.extent();
+    PagesAhead pages = new PagesAhead(lanes, lane);
     for (long from = nextIn(lane); from < extent.to(); from = nextIn(lane)) {
       if (!wantsMore()) {
         return false;
       }
-      Optional<Page> page = lanes.search(lane, from, extent.to());
+      Optional<Page> page = pages.from(from);
       long to = page.map(Page::to).orElseGet(() -> Math.min(extent.to(), lanes.startNow(lane)));
       if (page.isEmpty() && archive.isPresent()) {
         if (!archive.get().catchUp()) {
