@@ -6,7 +6,6 @@ import dev.braid.client.BraidException;
 import dev.braid.history.LiveLanes;
 import dev.braid.history.Query;
 import dev.braid.protocol.Limits;
-import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.HistoryStamp;
 import dev.braid.protocol.model.HistoryStamps;
@@ -158,12 +157,13 @@ final class StandbyWriter {
         .isTiledBy(lanes.stream().map(it -> it.range().intersect(part.range())).toList())) {
       throw new IllegalStateException("the lanes of " + name + " do not cover it");
     }
-    NavigableMap<Long, List<Page.Item>> items = new TreeMap<>();
+    NavigableMap<Long, List<Page.View>> items = new TreeMap<>();
     lanes.forEach(it -> items.put(it.range().start(), new ArrayList<>()));
-    part.forEach(
+    part.forEachInPlace(
         it ->
             items
-                .floorEntry(Records.position(it.record(), 0, it.record().length))
+                .floorEntry(
+                    Records.position(it.record().bytes(), it.record().from(), it.record().length()))
                 .getValue()
                 .add(it));
     return copiesOf(part, lanes, it -> items.get(it.range().start()));
@@ -173,28 +173,33 @@ final class StandbyWriter {
   static List<StandbyWrite.Copy> divide(
       SlicePages part, Partitioner by, List<LaneInfo> partitions) {
     Map<Integer, LaneInfo> firsts = new TreeMap<>();
-    Map<Integer, List<Page.Item>> byLog = new TreeMap<>();
-    List<List<Page.Item>> byPartition = new ArrayList<>(partitions.size());
+    Map<Integer, List<Page.View>> byLog = new TreeMap<>();
+    List<List<Page.View>> byPartition = new ArrayList<>(partitions.size());
     for (LaneInfo lane : partitions) {
       firsts.putIfAbsent(lane.log(), lane);
       byPartition.add(byLog.computeIfAbsent(lane.log(), _ -> new ArrayList<>()));
     }
-    part.forEach(
+    part.forEachInPlace(
         it ->
             byPartition
-                .get(by.partitionOf(it.record(), 0, it.record().length, partitions.size()))
+                .get(
+                    by.partitionOf(
+                        it.record().bytes(),
+                        it.record().from(),
+                        it.record().length(),
+                        partitions.size()))
                 .add(it));
     return copiesOf(part, firsts.values(), it -> byLog.get(it.log()));
   }
 
   private static List<StandbyWrite.Copy> copiesOf(
-      SlicePages part, Collection<LaneInfo> lanes, Function<LaneInfo, List<Page.Item>> itemsOf) {
+      SlicePages part, Collection<LaneInfo> lanes, Function<LaneInfo, List<Page.View>> itemsOf) {
     List<StandbyWrite.Copy> copies = new ArrayList<>();
     List<HistoryStamp> history = part.history();
     for (LaneInfo lane : lanes) {
-      List<Page.Item> rest = itemsOf.apply(lane);
+      List<Page.View> rest = itemsOf.apply(lane);
       for (long from = part.from(); from < part.to(); from = copies.getLast().to()) {
-        List<Page.Item> some = Calls.fitting(rest, it -> it.record().length, Limits.LIST_ITEMS);
+        List<Page.View> some = Calls.fitting(rest, it -> it.record().length(), Limits.LIST_ITEMS);
         List<HistoryStamp> rows = HistoryStamps.around(history, from, part.to());
         long most = rows.size() > STAMPS_PER_COPY ? rows.get(STAMPS_PER_COPY).offset() : part.to();
         some = some.stream().takeWhile(it -> it.offset() < most).toList();
@@ -207,8 +212,8 @@ final class StandbyWriter {
                 lane.range().intersect(part.range()),
                 from,
                 to,
-                some.stream().map(Page.Item::offset).toList(),
-                some.stream().map(it -> ByteSlice.of(it.record())).toList(),
+                some.stream().map(Page.View::offset).toList(),
+                some.stream().map(Page.View::record).toList(),
                 HistoryStamps.around(rows, from, to)));
       }
     }

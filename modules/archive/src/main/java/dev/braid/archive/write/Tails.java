@@ -54,8 +54,8 @@ public final class Tails {
     // A worker joins no page of another history to a stamped one, so its pauses prove nothing.
     boolean stamped = part.pages().stream().allMatch(Tails::isStamped);
     boolean joined = follows && stamped && tail.stamped;
-    List<Page.Item> items = new ArrayList<>();
-    part.forEach(items::add);
+    List<Page.View> items = new ArrayList<>();
+    part.forEachInPlace(items::add);
     if (items.isEmpty()) {
       if (follows) {
         remember(slice, new Tail(part.to(), tail.last, tail.logTimeMillis, joined));
@@ -67,15 +67,15 @@ public final class Tails {
       beforePauses.add(tail.last);
     }
     for (int i = 1; !stamped && i < items.size(); i++) {
-      Page.Item before = items.get(i - 1);
-      Page.Item next = items.get(i);
+      Page.View before = items.get(i - 1);
+      Page.View next = items.get(i);
       if (isPause(before.logTimeMillis(), next)
           && part.pages().stream() // One page is of one history.
               .anyMatch(it -> before.offset() < it.to() && it.to() <= next.offset())) {
-        beforePauses.add(Fingerprint.of(before));
+        beforePauses.add(Fingerprint.of(before.copy()));
       }
     }
-    Fingerprint last = Fingerprint.of(items.getLast());
+    Fingerprint last = Fingerprint.of(items.getLast().copy());
     remember(slice, new Tail(part.to(), last, items.getLast().logTimeMillis(), stamped));
     return Optional.of(new Run(part, !follows || !beforePauses.isEmpty(), beforePauses, last));
   }
@@ -91,7 +91,7 @@ public final class Tails {
     return HistoryStamps.at(page.history(), Math.max(0, page.from() - 1)) != HistoryStamp.UNKNOWN;
   }
 
-  private static boolean isPause(long sinceMillis, Page.Item next) {
+  private static boolean isPause(long sinceMillis, Page.View next) {
     long millis = next.logTimeMillis() - sinceMillis;
     return millis < 0 || millis >= RESTART_MILLIS;
   }

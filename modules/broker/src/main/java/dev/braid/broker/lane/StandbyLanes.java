@@ -120,16 +120,8 @@ public final class StandbyLanes {
     } else if (known != null && known.marks().stream().anyMatch(it -> contradicts(copy, it))) {
       return Outcome.OTHER_HISTORY;
     }
-    List<ByteSlice> fresh = new ArrayList<>(copy.records().size());
-    for (int i = 0; i < copy.records().size(); i++) {
-      ByteSlice record = copy.records().get(i);
-      long position = Records.position(frame, record.from(), record.length());
-      if (known == null || !known.covers(copy.offsets().get(i) + 1, position, position + 1)) {
-        fresh.add(record);
-      } else {
-        lanes.openSegment().onRefused(lane.id(), record.length());
-      }
-    }
+    boolean mayRepeat = known != null && known.highestIn(copy.range()) > copy.from();
+    List<ByteSlice> fresh = mayRepeat ? withoutRepeats(copy, known, frame) : copy.records();
     if (partitions == null) {
       CopiedLanes.add(fresh, lanes, lane, entry, frame);
     } else if (!addToPartitions(fresh, entry, frame)) {
@@ -140,6 +132,20 @@ public final class StandbyLanes {
       SpareNames.infer(lanes, topic, copy.range(), fresh, frame);
     }
     return Outcome.DONE;
+  }
+
+  private List<ByteSlice> withoutRepeats(StandbyWrite.Copy copy, Watermarks known, byte[] frame) {
+    List<ByteSlice> fresh = new ArrayList<>(copy.records().size());
+    for (int i = 0; i < copy.records().size(); i++) {
+      ByteSlice record = copy.records().get(i);
+      long position = Records.position(frame, record.from(), record.length());
+      if (known.covers(copy.offsets().get(i) + 1, position, position + 1)) {
+        lanes.openSegment().onRefused(copy.lane(), record.length());
+      } else {
+        fresh.add(record);
+      }
+    }
+    return fresh;
   }
 
   /** All of them, or none. */

@@ -1,6 +1,7 @@
 package dev.braid.protocol.model;
 
 import dev.braid.protocol.codec.ByteReader;
+import dev.braid.protocol.codec.ByteSlice;
 import dev.braid.protocol.codec.Checksum;
 import dev.braid.protocol.codec.MalformedException;
 import dev.braid.protocol.codec.Since;
@@ -44,6 +45,13 @@ public record Page(
     }
   }
 
+  /** An {@link Item} that is still in its page, for whoever is soon done with both. */
+  public record View(long lane, long offset, long logTimeMillis, ByteSlice record) {
+    public Item copy() {
+      return new Item(lane, offset, logTimeMillis, record.copy());
+    }
+  }
+
   /** Reads a page one message at a time. */
   public static final class Reader {
     private final Page page;
@@ -68,10 +76,22 @@ public record Page(
       long offset = page.from + in.varint();
       long logTimeMillis = in.varint();
       byte[] record = in.bytes();
-      if (!Checksum.isStamped(record, 0, record.length)) {
+      requireWhole(offset, record, 0, record.length);
+      return new Item(page.lane, offset, logTimeMillis, record);
+    }
+
+    View nextView() {
+      long offset = page.from + in.varint();
+      long logTimeMillis = in.varint();
+      ByteSlice record = in.slice();
+      requireWhole(offset, record.bytes(), record.from(), record.length());
+      return new View(page.lane, offset, logTimeMillis, record);
+    }
+
+    private static void requireWhole(long offset, byte[] bytes, int from, int length) {
+      if (!Checksum.isStamped(bytes, from, length)) {
         throw new MalformedException("the record at offset " + offset + " is damaged");
       }
-      return new Item(page.lane, offset, logTimeMillis, record);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.braid.protocol.model;
 
+import dev.braid.protocol.codec.BigEndian;
 import dev.braid.protocol.codec.ByteReader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -29,26 +30,35 @@ public enum Partitioner {
     if (this == KEY) {
       return Arrays.copyOfRange(key, keyAt, keyAt + keyLength);
     }
-    int length = subKeyLength == 0 ? 0 : 1 + subKeyLength;
+    int escaped = 0;
     for (int i = keyAt; i < keyAt + keyLength; i++) {
-      length += isEscaped(key[i]) ? 3 : 1;
+      escaped += isEscaped(key[i]) ? 1 : 0;
     }
-    byte[] both = new byte[length];
-    int at = 0;
-    for (int i = keyAt; i < keyAt + keyLength; i++) {
-      if (isEscaped(key[i])) {
-        both[at++] = '%';
-        both[at++] = '2';
-        both[at++] = (byte) (key[i] == '%' ? '5' : 'F');
-      } else {
-        both[at++] = key[i];
-      }
+    byte[] both = new byte[keyLength + 2 * escaped + (subKeyLength == 0 ? 0 : 1 + subKeyLength)];
+    int at = escaped == 0 ? keyLength : escape(key, keyAt, keyLength, both);
+    if (escaped == 0) {
+      System.arraycopy(key, keyAt, both, 0, keyLength);
     }
     if (subKeyLength > 0) {
       both[at] = '/';
       System.arraycopy(subKey, subKeyAt, both, at + 1, subKeyLength);
     }
     return both;
+  }
+
+  /** Returns how many bytes it wrote. */
+  private static int escape(byte[] key, int keyAt, int keyLength, byte[] out) {
+    int at = 0;
+    for (int i = keyAt; i < keyAt + keyLength; i++) {
+      if (isEscaped(key[i])) {
+        out[at++] = '%';
+        out[at++] = '2';
+        out[at++] = (byte) (key[i] == '%' ? '5' : 'F');
+      } else {
+        out[at++] = key[i];
+      }
+    }
+    return at;
   }
 
   private static boolean isEscaped(byte it) {
@@ -70,7 +80,7 @@ public enum Partitioner {
     int hash = SEED ^ key.length;
     int whole = key.length & ~3;
     for (int at = 0; at < whole; at += 4) {
-      int word = littleEndian(key, at, at + 4) * MULTIPLIER;
+      int word = Integer.reverseBytes(BigEndian.int32(key, at)) * MULTIPLIER;
       hash = (hash * MULTIPLIER) ^ ((word ^ (word >>> 24)) * MULTIPLIER);
     }
     if (whole < key.length) {

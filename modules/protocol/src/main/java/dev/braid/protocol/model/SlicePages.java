@@ -26,10 +26,15 @@ public record SlicePages(int group, long lane, Range range, long from, long to, 
 
   /** Gives each message once, in order. */
   public void forEach(Consumer<Page.Item> action) {
+    forEachInPlace(it -> action.accept(it.copy()));
+  }
+
+  /** The same, and it copies nothing. */
+  public void forEachInPlace(Consumer<Page.View> action) {
     long next = from;
     for (Page page : pages) {
       for (Page.Reader reader = new Page.Reader(page); reader.hasNext(); ) {
-        Page.Item item = reader.nextItem();
+        Page.View item = reader.nextView();
         if (item.offset() >= next) {
           next = item.offset() + 1;
           action.accept(item);
