@@ -206,7 +206,7 @@ final class AcceptedConnection implements Connection, AcceptedListener, ClientTu
     } else if (isPeer) {
       socket.expedite();
       return true;
-    } else if (firstFrames < FRAMES_BEFORE_MOVING || !node.fronts.areWanted()) {
+    } else if (firstFrames < FRAMES_BEFORE_MOVING || !node.fronts.takeAnother()) {
       return true;
     }
     return !moveToFront();
@@ -225,6 +225,10 @@ final class AcceptedConnection implements Connection, AcceptedListener, ClientTu
     drainedBytes = there.drainedBytes();
     front.order(() -> there.join(name, relays));
     return true;
+  }
+
+  boolean isOnAFront() {
+    return front != null;
   }
 
   /** Asks for the socket back, if a front has it. */

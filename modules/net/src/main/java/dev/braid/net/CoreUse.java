@@ -11,11 +11,15 @@ import java.util.function.LongSupplier;
 final class CoreUse {
   private static final long WINDOW_NANOS = 40 * Clock.MILLISECOND;
 
+  /** Longer than the burst that follows a pause. */
+  private static final long MEMORY_NANOS = 5 * WINDOW_NANOS;
+
   private final DoubleSupplier wanted;
   private final LongSupplier threadCpuNanos;
   private long sampledAt = System.nanoTime();
   private long cpuNanos;
   private double running;
+  private double lately;
 
   /** Of a loop that works, or waits to, for that share of its time. */
   CoreUse(DoubleSupplier wanted, LongSupplier threadCpuNanos) {
@@ -29,6 +33,7 @@ final class CoreUse {
     if (now - sampledAt >= WINDOW_NANOS) {
       long spent = threadCpuNanos.getAsLong();
       running = (double) (spent - cpuNanos) / (now - sampledAt);
+      lately += (load() - lately) * Math.min(1, (double) (now - sampledAt) / MEMORY_NANOS);
       sampledAt = now;
       cpuNanos = spent;
     }
@@ -36,5 +41,10 @@ final class CoreUse {
 
   double load() {
     return Math.min(wanted.getAsDouble(), running);
+  }
+
+  /** Its mean. */
+  double lately() {
+    return lately;
   }
 }

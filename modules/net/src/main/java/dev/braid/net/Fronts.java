@@ -11,10 +11,10 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Decides which loop has each client's socket. While the node's loop is loaded, a socket that it
- * comes to read moves to a {@link Front}. No more fronts are used than the load needs, since one
- * that has little to do wakes for every packet. All sockets come back once the node's loop could do
- * the fronts' work too. It runs on that loop. See journal/fronts.md.
+ * Decides which loop has each client's socket. While the node's loop needs help, a few of the
+ * sockets that it comes to read move to a {@link Front}. No more fronts are used than the load
+ * needs, since one that has little to do wakes for every packet. All sockets come back once the
+ * node's loop could do the fronts' work too. It runs on that loop. See journal/fronts.md.
  */
 final class Fronts {
   /** How often fronts that have sockets are asked how they are. */
@@ -25,6 +25,18 @@ final class Fronts {
 
   /** From each front, in a survey. Taking them back is about a millisecond of the loop. */
   private static final int RECALLS = 128;
+
+  /**
+   * To the fronts, between two surveys. A loop that moved all its sockets as it came to read them
+   * fell 80 ms behind, just as its load was rising.
+   */
+  static final int MOVES = 64;
+
+  /** Sockets go on moving until the loop's load is this part of that at which they began. */
+  private static final double RELIEVED = 0.7;
+
+  /** They all come back under this part of the reads at which they began. */
+  private static final double FEW_READS = 0.8;
 
   /** A front is used for each so many reads a second: a sudden load shows in those first. */
   private static final double READS_PER_FRONT = 10_000;
@@ -41,14 +53,32 @@ final class Fronts {
   private static final long STOP_NANOS = 3 * Clock.SECOND;
   private static final long NOT_ASKED = Long.MAX_VALUE;
 
-  /** What a loaded loop must also show, before its sockets move. */
-  record Gate(LongSupplier threadCpuNanos, double leastReadsPerSecond) {
+  /**
+   * What a loaded loop must also show, before its sockets move.
+   *
+   * @param mustLast whether a moment of that load is too little
+   */
+  record Gate(
+      LongSupplier threadCpuNanos, double leastLoad, boolean mustLast, double leastReadsPerSecond) {
+    /** Without TLS a front takes twice the CPU that it saves the loop, so it is a last resort. */
+    private static final double PLAIN_LOAD = 0.9;
+
     /** Nothing, so that a test with a few sockets can reach the fronts on any machine. */
-    static final Gate OPEN = new Gate(System::nanoTime, 0);
+    static final Gate OPEN = new Gate(System::nanoTime, Pace.LOADED_FROM, false, 0);
 
     /** That it computes, and that its clients' packets are enough for a front to save much. */
-    static Gate by(LongSupplier threadCpuNanos) {
-      return new Gate(threadCpuNanos, READS_PER_FRONT);
+    static Gate by(LongSupplier threadCpuNanos, boolean hasTls) {
+      return new Gate(
+          threadCpuNanos, hasTls ? Pace.LOADED_FROM : PLAIN_LOAD, !hasTls, READS_PER_FRONT);
+    }
+
+    boolean opensAt(double load, double readsPerSecond) {
+      return load > leastLoad && readsPerSecond >= leastReadsPerSecond;
+    }
+
+    /** The load is that of the loop and its fronts together. */
+    boolean closesAt(double load, double readsPerSecond) {
+      return load < leastLoad || readsPerSecond < FEW_READS * leastReadsPerSecond;
     }
   }
 
@@ -123,7 +153,7 @@ final class Fronts {
   final CoreUse coreUse;
 
   private final NettyLoop loop;
-  private final double leastReads;
+  private final Gate gate;
   final List<Link> links = new ArrayList<>();
 
   /** The sum of the loads of the node's loop and its fronts, averaged. */
@@ -138,23 +168,27 @@ final class Fronts {
   /** The first so many are used. It falls only once all sockets are back. */
   private int used = 1;
 
+  private int movesLeft = MOVES;
   private boolean isSurveying;
   private boolean isStopped;
 
   Fronts(NodeSockets node, int count, BufferLimits limits, Consumer<Throwable> onFailure) {
     this.loop = node.loop;
     this.coreUse = new CoreUse(loop::load, node.gate.threadCpuNanos());
-    this.leastReads = node.gate.leastReadsPerSecond();
+    this.gate = node.gate;
     while (links.size() < count) {
       links.add(new Link(new Front(node, count, limits, onFailure)));
     }
   }
 
-  boolean areWanted() {
-    return !isStopped
-        && loop.isLoaded()
-        && loop.clientReadsPerSecond() >= leastReads
-        && coreUse.load() > (isSurveying ? Pace.LOADED_UNTIL : Pace.LOADED_FROM);
+  boolean takeAnother() {
+    return movesLeft > 0 && areWanted();
+  }
+
+  private boolean areWanted() {
+    double first = gate.mustLast ? coreUse.lately() : coreUse.load();
+    double load = isSurveying ? coreUse.load() / RELIEVED : first;
+    return !isStopped && loop.isLoaded() && gate.opensAt(load, loop.clientReadsPerSecond());
   }
 
   /** Uses at least so many, if it has them. */
@@ -171,8 +205,9 @@ final class Fronts {
     }
     chosen.staying.add(connection);
     chosen.sockets++;
-    meanLoad = Math.max(meanLoad, 1);
-    meanReads = Math.max(meanReads, leastReads);
+    movesLeft--;
+    meanLoad = Math.max(meanLoad, 2 * gate.leastLoad);
+    meanReads = Math.max(meanReads, gate.leastReadsPerSecond);
     surveySoon();
     return chosen;
   }
@@ -186,6 +221,7 @@ final class Fronts {
 
   private void survey() {
     isSurveying = false;
+    movesLeft = MOVES;
     List<Link> busy = links.stream().filter(it -> it.sockets > 0).toList();
     if (busy.isEmpty()) {
       used = 1;
@@ -199,7 +235,7 @@ final class Fronts {
     use(Math.max(loop.clientReadsPerSecond() / READS_PER_FRONT, frontsLoad / LOAD_PER_FRONT));
     // What a front has over its share comes back, and moves on if the loop is still loaded.
     int staying = busy.stream().mapToInt(it -> it.staying.size()).sum();
-    boolean isCalm = (meanLoad < Pace.LOADED_FROM || meanReads < leastReads / 2) && !areWanted();
+    boolean isCalm = gate.closesAt(meanLoad, meanReads) && !areWanted();
     int share = isCalm ? 0 : staying / used + staying / used / UNEVEN_DIVISOR + 1;
     for (Link link : busy) {
       link.recall(Math.min(link.staying.size() - share, RECALLS));

@@ -94,6 +94,39 @@ class FrontsTest implements Connection.Listener {
     assertThat(closed).isEmpty();
   }
 
+  @Test
+  void onlyAFewSocketsMoveAtOnce() throws IOException {
+    List<AcceptedConnection> connections = new ArrayList<>();
+    while (connections.size() < 3 * Fronts.MOVES) {
+      Socket socket = new Socket(address.host(), address.port());
+      sockets.add(socket);
+      assertEchoes(socket, new byte[2]);
+      assertEchoes(socket, new byte[2]);
+      connections.add((AcceptedConnection) lastHeard);
+    }
+
+    long moved = 0;
+    while (moved == 0 && socketsOnFronts() < connections.size()) {
+      moved = onLoop(() -> offerToFronts(connections));
+    }
+
+    assertThat(moved).isBetween(1L, (long) Fronts.MOVES);
+  }
+
+  /** An ordinary day has 5,000 reads a second, and takes half a core in wake-ups. */
+  @Test
+  void frontsThatABurstBroughtInAreNotKeptOnAnOrdinaryDay() {
+    assertThat(Fronts.Gate.by(System::nanoTime, true).closesAt(0.7, 6_000)).isTrue();
+    assertThat(Fronts.Gate.by(System::nanoTime, true).closesAt(0.7, 12_000)).isFalse();
+  }
+
+  @Test
+  void withoutTlsOnlyALoopThatIsNearlyFullIsHelped() {
+    assertThat(Fronts.Gate.by(System::nanoTime, true).opensAt(0.8, 35_000)).isTrue();
+    assertThat(Fronts.Gate.by(System::nanoTime, false).opensAt(0.8, 35_000)).isFalse();
+    assertThat(Fronts.Gate.by(System::nanoTime, false).opensAt(0.95, 35_000)).isTrue();
+  }
+
   /** They move in the midst of requests and replies, change principals, and become peers. */
   @Test
   void framesStayWholeAndInOrderWhileSocketsMoveToAndFro() throws IOException {
@@ -307,6 +340,11 @@ class FrontsTest implements Connection.Listener {
       clients.add(new Client(socket, lastHeard));
     }
     return clients;
+  }
+
+  /** On the loop, as if each had bytes to read. Returns how many move. */
+  private static long offerToFronts(List<AcceptedConnection> connections) {
+    return connections.stream().filter(it -> !it.isOnAFront() && !it.beforeRead()).count();
   }
 
   private int socketsOnFronts() {
