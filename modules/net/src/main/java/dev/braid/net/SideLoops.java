@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides which of a node's {@link SideLoop}s have threads: those with much to do, while the node's
- * own is loaded. It runs on the node's loop. See journal/log-threads.md.
+ * own is nearly full. It runs on the node's loop. See journal/log-threads.md.
  */
 public final class SideLoops {
   /** Where the loops run. Only tests want any but the first. */
@@ -35,13 +35,13 @@ public final class SideLoops {
   private static final int SURVEYS_TO_RETURN = 20;
 
   /**
-   * A loop that takes so much of a core is worth a thread, once the node's is loaded. A node with
-   * little traffic may be loaded too, by its wake-ups, and another thread would only add to those.
+   * A loop is worth a thread only once the node's takes so much of a core. Before that, another
+   * thread adds wake-ups and shortens no wait.
    */
-  private static final Worth LARGE = new Worth(0.3, Pace.LOADED_FROM);
+  private static final double LEAST_NODES_LOAD = 0.85;
 
-  /** A smaller one is, once the node's thread is nearly full. */
-  private static final Worth SMALL = new Worth(0.1, 0.8);
+  /** And the loop itself must take so much. */
+  private static final double LEAST_LOAD = 0.1;
 
   /** A loop that is apart stays, while it would be worth a thread with this much more load. */
   private static final double STAYING_FACTOR = 1.25;
@@ -81,12 +81,6 @@ public final class SideLoops {
       sampled = now;
       lately += (share - lately) / SURVEYS_TO_LEAVE;
       usually += (share - usually) / SURVEYS_TO_RETURN;
-    }
-  }
-
-  private record Worth(double leastLoad, double leastNodesLoad) {
-    boolean isMetBy(double load, double nodesLoad) {
-      return load > leastLoad && nodesLoad > leastNodesLoad;
     }
   }
 
@@ -193,7 +187,7 @@ public final class SideLoops {
 
   /** The node's load is with the loop's. */
   static boolean isWorthAThread(double load, double nodesLoad) {
-    return LARGE.isMetBy(load, nodesLoad) || SMALL.isMetBy(load, nodesLoad);
+    return load > LEAST_LOAD && nodesLoad > LEAST_NODES_LOAD;
   }
 
   private Optional<Side> busiest(Predicate<Side> among) {

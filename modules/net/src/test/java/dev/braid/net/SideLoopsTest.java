@@ -78,8 +78,15 @@ class SideLoopsTest {
     assertThat(SideLoops.isWorthAThread(0.16, 0.55)).isFalse();
     assertThat(SideLoops.mayStay(0.16, 0.4)).isFalse();
     assertThat(SideLoops.isWorthAThread(0.16, 0.9)).isTrue();
-    assertThat(SideLoops.isWorthAThread(0.33, 0.55)).isTrue();
-    assertThat(SideLoops.mayStay(0.3, 0.25)).isTrue();
+  }
+
+  /** As in a cold start, or a sale that fits. A thread then cost CPU, and shortened no tail. */
+  @Test
+  void aLargeLoopStaysAtHomeWhileTheNodeHasTimeToSpare() {
+    assertThat(SideLoops.isWorthAThread(0.33, 0.78)).isFalse();
+    assertThat(SideLoops.isWorthAThread(0.33, 0.9)).isTrue();
+    assertThat(SideLoops.mayStay(0.3, 0.25)).isFalse();
+    assertThat(SideLoops.mayStay(0.3, 0.5)).isTrue();
   }
 
   /** The lists are plain, so a loop that ran on two threads at once would also spoil them. */
