@@ -25,8 +25,11 @@ final class IoThreads {
   /** A loaded loop keeps this many times less for itself. */
   private static final int LOADED_DIVISOR = 4;
 
-  /** A batch is cut here, or once its bytes are not few, so that the threads share a large turn. */
-  private static final int BATCH_SOCKETS = 48;
+  /**
+   * A batch is cut here, or once its bytes are not few, so that the threads share a large turn.
+   * Smaller ones woke them all for each entry, and they then waited for cores.
+   */
+  private static final int BATCH_SOCKETS = 160;
 
   /** More batches than the answers to an entry fill. So none waits for ever. */
   private static final int MOST_OVERTAKEN = 32;
