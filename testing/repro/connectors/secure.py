@@ -1,16 +1,18 @@
 """The gateways' rig, and a cluster of it with TLS and narrow rights."""
 
-import json
 import sys
 from pathlib import Path
+from typing import Any
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent / "gateways"))
-from rig import main, need, wait
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+from rigging.gateways import main, wait
+from rigging.script import need
+from rigging.tools import messages
 
 __all__ = ["main", "need", "read", "secure_cluster", "wait"]
 
 
-def secure_cluster(rig, *rules):
+def secure_cluster(rig: Any, *rules: str) -> dict[str, str]:
     """Node N reads rules-N. Returns the settings of a Kafka client that is the principal checkout."""
     nodes = [word for n in (1, 2, 3) for word in ("--node", f"{n}=127.0.0.{n}")]
     rig.braid("credentials", "--dir", "keys", *nodes, "--client", "checkout", *(f"--allow={it}" for it in rules))
@@ -25,5 +27,5 @@ def secure_cluster(rig, *rules):
     return {"security.protocol": "SSL", "ssl.endpoint.identification.algorithm": "none", **paths}
 
 
-def read(rig, topic):
-    return [json.loads(it) for it in rig.braid("read", topic, "--json").stdout.splitlines() if '"value"' in it]
+def read(rig: Any, topic: str) -> list[dict[str, Any]]:
+    return messages(rig.braid("read", topic, "--json").stdout)

@@ -1,16 +1,18 @@
-"""The box of record/, with TLS."""
+"""The rig's hosts, with TLS."""
+
 import sys
 from pathlib import Path
+from typing import Any
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "record"))
-from box import Box, enter, sh, within
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+from rigging.hosts import Box, enter, sh, within
+from rigging.script import HERE, Process
 
 __all__ = ["HERE", "Box", "TlsBox", "enter", "sh", "within"]
-HERE = Path(__file__).resolve().parent
 
 
 class TlsBox(Box):
-    def spawn(self, host, log, *words, **how):
+    def spawn(self, host: int | None, log: str, *words: object, **how: Any) -> Process:
         if not Path("/run/tls").exists():
             nodes = " ".join(f"--node {it}=10.0.0.{it}" for it in range(1, self.seeds.count(",") + 2))
             rules = " ".join(f"--allow 'app {it}'" for it in ("produce *", "consume * group *", "administer *", "observe *"))

@@ -1,14 +1,17 @@
-"""What these scripts share. The cluster is that of ../record/box.py."""
+"""The rig's hosts, with a worker whose handler fails on demand."""
+
 import json
 import re
 import sys
 from pathlib import Path
 from time import sleep
+from typing import Any
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent / "record"))
-from box import Box, enter, sh, within  # noqa: F401
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+from rigging.hosts import Box, enter, sh, within
+from rigging.script import CONTROL, Process
 
-CONTROL = sys.argv[2:] == ["control"]
+__all__ = ["CONTROL", "HANDLER", "ask", "cluster", "enter", "far_topic", "handled", "sh", "voters", "within", "worker"]
 # A value that begins with "bad" gets the answer in /run/verdict, while that file exists.
 HANDLER = """import json, os, sys
 for line in sys.stdin:
@@ -21,7 +24,7 @@ for line in sys.stdin:
 """
 
 
-def cluster(out, nodes, settings=None, **more):
+def cluster(out: Path, nodes: int, settings: dict[str, object] | None = None, **more: Any) -> Box:
     b = Box(sys.argv[1], out, nodes, settings or {}, **more)
     assert within(60, lambda: b.cli("cluster health")[0] == 0)
     Path("/run/handler.py").write_text(HANDLER)
@@ -29,31 +32,31 @@ def cluster(out, nodes, settings=None, **more):
     return b
 
 
-def ask(b, command):
+def ask(b: Box, command: str) -> Any:
     return json.loads(b.cli(command + " --json")[1].splitlines()[0])
 
 
-def worker(b, topic, group="g"):
+def worker(b: Box, topic: str, group: str = "g") -> Process:
     program = f"{sys.executable} /run/handler.py"
     return b.spawn(None, "worker", "consume", topic, "--group", group, "--exec", program, "--seeds", b.seeds)
 
 
-def handled():
+def handled() -> list[str]:
     return Path("/run/handled").read_text().split()
 
 
-def voters(b):
+def voters(b: Box) -> dict[int, set[int]]:
     return {it["id"]: set(it["voters"]) for it in ask(b, "cluster health")["logs"]}
 
 
-def far_topic(b, flags=""):
+def far_topic(b: Box, flags: str = "") -> tuple[str, int, set[int], set[int]]:
     """On five nodes: a topic whose one lane has two replicas that are not on the controller's nodes."""
     sleep(3)
     logs = voters(b)
     far = set(b.nodes) - logs[0]
     for n in range(6):
         b.must(f"topic create pay{n} --lanes 1 {flags}")
-        lane = int(re.search(r"\d{5,}", b.must(f"lane tree pay{n}"))[0])
+        lane = int(re.findall(r"\d{5,}", b.must(f"lane tree pay{n}"))[0])
         if far <= logs[lane % 10000]:
             return f"pay{n}", lane, far, logs[0]
     raise AssertionError("no log has both nodes")

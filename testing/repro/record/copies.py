@@ -9,7 +9,11 @@ import sys
 sys.dont_write_bytecode = True
 import json
 import random
+import re
+import signal
+import time
 from collections import Counter, defaultdict
+from time import sleep
 
 from box import *
 

@@ -7,8 +7,10 @@ sys.dont_write_bytecode = True
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
+from time import sleep
 
 import judge
 from box import *

@@ -9,7 +9,7 @@ here=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 checkout=$(readlink -f "$1")
 work=$(mktemp -d) || exit 2
 cleanup() {
-  [[ -z ${KEEP_LOGS:-} ]] || { mkdir -p "$KEEP_LOGS" && cp "$work"/*.log "$KEEP_LOGS"; }
+  [[ -z ${KEEP:-} ]] || { mkdir -p "$KEEP" && cp "$work"/*.log "$KEEP"; }
   rm -rf "$work"
 }
 trap cleanup EXIT
@@ -24,11 +24,11 @@ if [[ ${needs:-} == *kafka* ]]; then "$checkout/braid" bench run --target kafka 
 run() {
   cat >"$work/case.py" && cd "$work" || exit 2
   env -u http_proxy -u https_proxy -u HTTP_PROXY -u HTTPS_PROXY \
-    CHECKOUT="$checkout" PYTHONPATH="$here:$wheel" PYTHONDONTWRITEBYTECODE=1 PYTHONUNBUFFERED=1 TMPDIR="$work" \
+    PYTHONPATH="$here:$wheel" PYTHONDONTWRITEBYTECODE=1 PYTHONUNBUFFERED=1 TMPDIR="$work" \
     JAVA_OPTS="-Dio.netty.machineId=02:00:00:00:00:01 -XX:-UsePerfData -Djava.io.tmpdir=$work" \
     AWS_EC2_METADATA_DISABLED=true AWS_ACCESS_KEY_ID=dummy AWS_SECRET_ACCESS_KEY=dummy \
     AWS_REGION=us-east-1 AWS_ENDPOINT_URL=http://127.0.0.1:8333 \
     timeout -s KILL 260 unshare -n -m -p -f --kill-child --mount-proc \
-    bash -c 'ip link set lo up && "${PYTHON:-/usr/bin/python3}" case.py; exit $?' </dev/null
+    bash -c 'ip link set lo up && "${PYTHON:-/usr/bin/python3}" case.py "$0"; exit $?' "$checkout" </dev/null
   case $? in 0) exit 0 ;; 11) exit 1 ;; *) echo "not set up"; exit 2 ;; esac
 }

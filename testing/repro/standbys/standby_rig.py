@@ -1,10 +1,9 @@
-"""The rig of ../suspects, with the verdict last."""
+"""The rig of ../suspects."""
 
-import importlib
-import os
 import sys
 from pathlib import Path
 
-os.environ["VERBOSE"] = "1"
-sys.path.append(str(Path(__file__).absolute().parent / ".." / "suspects"))
-r = importlib.import_module("rig")
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+from suspects import rig as r
+
+__all__ = ["r"]

@@ -1,6 +1,10 @@
 #!/usr/bin/env -S python3 -B
 """A client repeats an alter of its own empty topics. Another topic has a retention of 2 s, and a quota
 that holds 25 s of its traffic. In the control the client alters once a second."""
+import json
+import subprocess
+import sys
+import time
 from pathlib import Path
 
 from rig import *

@@ -1,13 +1,15 @@
 #!/usr/bin/env -S python3 -B
 """One disk of four hangs. Its node leads a log that has no lanes yet. A topic is then created, a group
 sought and a topic deleted. In the control the disk that hangs is of a node that leads a busy log."""
+import json
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import *
 
 for n in (1, 2, 3, 4):
     sh(f"cd {WORK} && truncate -s 1500M {n}.image && mkfs.ext4 -q -m0 {n}.image && mkdir {n} && mount -o loop {n}.image {n}")
-    mounts.append(f"{WORK}/{n}")
 found(4)
 must("topic", "create", "payments", "--lanes", 3, "--splitting", "off")
 must("produce", "payments", "--json", text=lines(1, 100))

@@ -1,15 +1,18 @@
 #!/usr/bin/env -S python3 -B
 """One client asks each node for many pages at once, and reads every answer. The control asks for 50 at a time."""
 import json
+import os
 import re
 import socket
 import struct
+import sys
 import threading
+import time
 from pathlib import Path
 
 from rig import *
 
-CALLS = int(os.environ.get("CALLS", 150_000))
+CALLS = int(os.environ.get("CALLS", "150000"))
 
 def varint(n):
     n, out = n << 1, b""

@@ -2,6 +2,10 @@
 """One closed segment's file is deleted on each running node in turn, with three passes of the scrubber
 and a healthy cluster in between. Then all restart. In the control the file is cut to nothing instead."""
 import glob
+import os
+import subprocess
+import sys
+import time
 
 from rig import *
 
@@ -26,6 +30,6 @@ healthy(15)
 print(ask("cluster", "health").stdout.split("\n\n")[0])
 got = len(ask("consume", "payments", "--group", "ledger", "--idle", "15s").stdout.splitlines())
 for n in (1, 2, 3): stop(n)
-left = subprocess.run([BRAID, "node", "export", "payments", *glob.glob(f"{WORK}/?/data")], capture_output=True).stdout.count(b"\n")
+left = subprocess.run([BRAID, "node", "export", "payments", *glob.glob(f"{WORK}/?/data")], capture_output=True, check=False).stdout.count(b"\n")
 say(f"{repaired} of 3 nodes repaired the file; a group got {got} of 10000; an export of all three folders has {left}")
 sys.exit(0 if repaired == 3 and got == 10_000 else 1)

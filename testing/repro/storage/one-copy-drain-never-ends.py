@@ -1,5 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """A cluster is founded with one node, gains two, and drains the first. The control is founded with three."""
+import sys
 from pathlib import Path
 
 from rig import *

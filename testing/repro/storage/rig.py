@@ -1,94 +1,86 @@
-"""What the scripts share: nodes on loopback, in namespaces of the script's own. It takes root."""
-import atexit
+"""The rig, entered on import, with node N on port 7400 + N of 127.0.0.1. Its data is in N/data, so a disk may be mounted at N."""
+
 import json
 import os
-import shutil
 import signal
 import subprocess
 import sys
-import tempfile
-import time
-import traceback
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any, TypeVar
 
-if len(sys.argv) < 2:
-    print("usage: SCRIPT CHECKOUT [control]"); sys.exit(2)
-if not os.environ.get("INSIDE"):
-    flags = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
-    if subprocess.run(flags + ["true"], check=False).returncode: sys.exit(2)
-    os.execvpe("unshare", flags + [sys.executable, "-B"] + sys.argv, {**os.environ, "INSIDE": "1"})
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+from rigging import script
+from rigging.script import (
+    BRAID,
+    CONTROL,
+    ENV,
+    HERE,
+    Done,
+    Process,
+    give_up,
+    need,
+    say,
+    sh,
+    wait,
+)
+from rigging.tools import server
 
-BRAID = os.path.join(os.path.realpath(sys.argv[1]), "braid")
-CONTROL = sys.argv[2:3] == ["control"]
-HERE = os.path.dirname(os.path.realpath(__file__))
-WORK = tempfile.mkdtemp()
-SEEDS = ",".join(f"127.0.0.1:{7400 + n}" for n in (1, 2, 3))
-os.environ["JAVA_OPTS"] = "-Xmx600m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=3 -XX:-UsePerfData -Dio.netty.machineId=02:00:00:00:00:01"
-nodes, mounts, began = {}, [], time.monotonic()
+__all__ = ["BRAID", "CONTROL", "SEEDS", "WORK", "ask", "ended", "found", "give_up", "healthy", "leader_of", "lines", "must", "nodes", "say",
+           "sh", "side", "start", "stop", "within"]
+script.enter(own_pids=True)
+ENV["JAVA_OPTS"] = os.environ["JAVA_OPTS"] = (
+    "-Xmx600m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=3 -XX:-UsePerfData -Dio.netty.machineId=02:00:00:00:00:01")
+T = TypeVar("T")
+WORK = os.getcwd()
+SEEDS = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403"
+nodes: dict[int, Process] = {}
 
-def say(*words): print(f"{time.monotonic() - began:5.0f} s ", *words, flush=True)
-def sh(command): return subprocess.run(command, shell=True, check=True, stdout=subprocess.PIPE, text=True).stdout
-def give_up(why): say("cannot tell:", why); sys.exit(2)
 
-@atexit.register
-def clean():
-    for n in list(nodes): stop(n)
-    for path in reversed(mounts): subprocess.run(["umount", "-l", path], check=False)
-    shutil.rmtree(WORK, ignore_errors=True)
+def start(n: int, *flags: object, under: Sequence[str] = ()) -> None:
+    words = server(n, f"127.0.0.1:{7400 + n}", SEEDS, f"{WORK}/{n}/data")
+    nodes[n] = script.start(str(n), *under, BRAID, *words, *flags, group=1000 + n, start_new_session=False)
 
-def failed(*error): traceback.print_exception(*error); clean(); os._exit(2)
-sys.excepthook = failed
 
-def start(n, *flags, under=()):
-    """Each node has a group of its own, by which the firewall knows its packets."""
-    nodes[n] = subprocess.Popen(
-        [*under, BRAID, "server", "--id", str(n), "--listen", f"127.0.0.1:{7400 + n}", "--machine", f"m{n}",
-         "--seeds", SEEDS, "--data", f"{WORK}/{n}/data", *map(str, flags)],
-        stdout=Path(f"{WORK}/{n}.log").open("a"), stderr=subprocess.STDOUT, group=1000 + n)  # noqa: SIM115
+def stop(n: int, how: int = signal.SIGKILL) -> None:
+    script.stop(nodes.pop(n), how)
 
-def stop(n, how=signal.SIGKILL):
-    node = nodes.pop(n); node.send_signal(how); node.wait()
 
-def ask(*words, text=None, seeds=SEEDS, limit=90):
-    with tempfile.TemporaryFile("w+") as out:  # `consume` refuses a pipe.
-        done = subprocess.run([BRAID, *map(str, words), "--seeds", seeds], input=text or "", stdout=out, stderr=subprocess.PIPE, text=True, timeout=limit, check=False)
-        out.seek(0)
-        done.stdout = out.read()
-    return done
+def ask(*words: object, text: str = "", limit: float = 90, check: bool = False) -> Done:
+    return script.run(BRAID, *words, "--seeds", SEEDS, text=text, check=check, seconds=limit)
 
-def must(*words, **more):
-    answer = ask(*words, **more)
-    if answer.returncode: give_up(f"{words}: {answer.stderr}")
-    return answer.stdout
 
-def within(seconds, test, pause=0.5):
-    end = time.monotonic() + seconds
-    while not (result := test()) and time.monotonic() < end: time.sleep(pause)
-    return result
+def must(*words: object, **more: Any) -> str:
+    return ask(*words, check=True, **more).stdout
 
-def healthy(seconds=60, *more): return within(seconds, lambda: ask("cluster", "health", *more).returncode == 0)
 
-def found(count, *flags):
-    for n in range(1, count + 1): start(n, "--format", count, *flags)
-    healthy() or give_up("no cluster")
+def within(seconds: float, test: Callable[[], T], pause: float = 0.5) -> T:
+    return wait(test, seconds, pause)
 
-def lines(first, last, pad=0):
-    return "".join('{{"key":"k{}","value":"{}{}"}}\n'.format(i, i, " " * pad) for i in range(first, last + 1))
 
-def cut(one, others):
-    """Drops the packets between these nodes. Clients reach them all."""
-    for a, b in [(one, n) for n in others] + [(n, one) for n in others]:
-        sh(f"nft 'add rule ip faults cuts ct mark {a} tcp dport {7400 + b} drop; add rule ip faults cuts ct mark {a} tcp sport {7400 + b} drop'")
+def healthy(seconds: float = 60, *more: object) -> bool:
+    return within(seconds, lambda: ask("cluster", "health", *more).returncode == 0)
 
-def mend(): sh("nft flush chain ip faults cuts")
-def leader_of(log): return json.loads(ask("cluster", "health", "--json").stdout)["logs"][log]["leader"]
 
-sh("ip link set lo up")
-sh("nft 'add table ip faults; add chain ip faults marks { type filter hook output priority 0; }; add chain ip faults cuts { type filter hook input priority 0; }'")
-for n in range(1, 7): sh(f"nft add rule ip faults marks ct state new meta skgid {1000 + n} ct mark set {n}")
-sh(f"{BRAID} --version")
+def found(count: int, *flags: object) -> None:
+    for n in range(1, count + 1):
+        start(n, "--format", count, *flags)
+    need(healthy(), "no cluster")
 
-def side(*words):
-    return subprocess.Popen([BRAID, "java", f"{HERE}/Side.java", SEEDS, *map(str, words)], stdout=Path(f"{WORK}/side.log").open("w"), stderr=subprocess.DEVNULL)
 
-def ended(): return {n: node.poll() for n, node in nodes.items() if node.poll() is not None}
+def lines(first: int, last: int, pad: int = 0) -> str:
+    return "".join(f'{{"key":"k{i}","value":"{i}{" " * pad}"}}\n' for i in range(first, last + 1))
+
+
+def leader_of(log: int) -> Any:
+    return json.loads(ask("cluster", "health", "--json").stdout)["logs"][log]["leader"]
+
+
+def side(*words: object) -> Process:
+    """side.log has what the newest one prints."""
+    with open("side.log", "w") as out:
+        return script.start("side", BRAID, "java", HERE / "Side.java", SEEDS, *words, stdout=out, stderr=subprocess.DEVNULL, start_new_session=False)
+
+
+def ended() -> dict[int, int]:
+    return {n: node.returncode for n, node in nodes.items() if node.poll() is not None}

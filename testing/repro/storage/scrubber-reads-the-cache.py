@@ -4,7 +4,10 @@ of the scrubber and a healthy cluster in between. Each node loses another block.
 In the control the file is also dropped from the page cache."""
 import fcntl
 import glob
+import os
 import struct
+import sys
+import time
 from pathlib import Path
 
 from rig import *
@@ -20,7 +23,7 @@ def damage(n):
 flags = ("--segment-bytes", "1MiB", "--compress-after-millis", 3_600_000)
 for n in (1, 2, 3):
     sh(f"cd {WORK} && truncate -s 1500M {n}.image && mkfs.ext4 -q -m0 -b 4096 {n}.image && mkdir {n}")
-    mount(n); mounts.append(f"{WORK}/{n}")
+    mount(n)
 found(3, *flags)
 must("topic", "create", "payments", "--lanes", 1, "--splitting", "off")
 must("produce", "payments", "--json", text=lines(1, 10_000, 300))

@@ -1,7 +1,11 @@
 #!/usr/bin/env -S python3 -B
 """One closed segment of a stopped node cannot be opened. In the control it is missing instead."""
 import glob
+import os
 import re
+import signal
+import sys
+import time
 from pathlib import Path
 
 from rig import *

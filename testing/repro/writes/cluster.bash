@@ -1,17 +1,12 @@
 # shellcheck disable=SC2034 # The scripts use its variables.
 # What the scripts share: a network namespace, a temporary folder, and nodes on loopback.
 set -u
-if [[ -z ${INSIDE:-} ]]; then
-  unshare --net true || exit 2
-  INSIDE=1 exec unshare --net bash "$0" "$@"
-fi
-ip link set lo up || exit 2
-braid=$(readlink -f "${1:?give the checkout}")/braid case=${2:-trigger}
-here=$(dirname "$(readlink -f "$0")") work=$(mktemp -d) pid=()
+source "$(dirname "${BASH_SOURCE[0]}")/../rigging/enter.bash"
+enter "${1:-}" "$@"
+case=${2:-trigger} pid=()
 seeds=127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403
 export JAVA_OPTS="-Xmx600m -Dio.netty.machineId=02:00:00:00:00:01"
 trap 'exec 2>/dev/null; kill -9 "${pid[@]}"; wait; rm -rf "$work"' EXIT
-cd "$work" && "$braid" --version >/dev/null || exit 2
 
 say() { printf '%4d s  %s\n' $SECONDS "$*"; }
 give_up() { say "cannot tell: $1" && exit 2; }
