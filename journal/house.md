@@ -85,6 +85,19 @@ It was to land only if it warmed the same code. We played each once under JaCoCo
 It does not. Among the 57 are all of `SnapshotFetcher`, and a client's choice of another leader; among the 37 are the tunnels. The script asks for none of these, so each is warmed by an accident of timing.
 We did not time a cold start with it. To try again, first make the script ask for a refill and a tunnel.
 
+### One rig for the scripts
+
+Ten rigs in Python and three in the shell each entered namespaces, started processes and gave a verdict. That is now in `testing/repro/rigging`, which `mypy --strict` checks.
+The tree did not shrink: types, and imports that scripts had taken from their rigs, cost as many lines as the copies did. No script was deleted.
+
+We had guessed that one class of cluster would do. But the rigs differ in what a bug may depend on: heaps, the compiler's level, a disk's reserve, zones, ports, and whether nodes share a file of rules.
+So each folder keeps its settings, and `operator`, `storage`, `stress` and `reports` keep their own words for a cluster. `groups` and `reports` also keep their kits in Java, and `reports/lib.sh` its own namespaces.
+
+Two checks compared the old rigs with the new:
+
+- **A launcher that only writes down how it was called.** 167 of 173 scripts made the same set of calls, with the same flags, groups, heaps and input, for as far as they got in 3 to 9 s. One sends random bytes, and five never reached the launcher.
+- **Real nodes, on two cores.** At least one script of each folder had the same status before and after, but for `standbys`, which uses the rig of `suspects`, and `core`, which needs nine nodes.
+
 ### `audit` is not yet folded into `check`
 
 Deleting it now would lose at least these:
