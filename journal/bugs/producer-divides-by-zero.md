@@ -25,7 +25,7 @@ One more run of `retries`, on a build that would have logged that case, did not 
 ## Leads
 
 - A producer that stops on its own failure does not log that failure's stack.
-- As each of the two stopped, `failAll` then threw a `NullPointerException` in `UnansweredSends.unlink`. It had cleared the sends, and a batch of acknowledgements was still to run. Every send had been answered by then.
+- As each of the two stopped, `failAll` then threw a `NullPointerException` in `UnansweredSends.unlink`. It had cleared the sends, and a batch of acknowledgements was still to run. Every send had been answered by then. That is fixed (`UnansweredSendsTest`).
 
 ## Test
 

@@ -83,6 +83,9 @@ final class UnansweredSends {
 
   /** It does not read the index, which an error may have left half built. */
   void clear() {
+    for (PendingSend send = sends.first(); send != null; send = sends.after(send)) {
+      send.indexedAs = null;
+    }
     sends.clear();
     lastIndexed = null;
     index.clear();
