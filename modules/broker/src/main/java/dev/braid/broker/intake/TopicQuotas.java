@@ -14,6 +14,7 @@ import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.TopicInfo;
 import dev.braid.protocol.model.TopicSettings;
 import dev.braid.protocol.port.Clock;
+import dev.braid.protocol.wire.Refusal;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -119,7 +120,7 @@ final class TopicQuotas {
     if (overQuota == null && !append.isNumbered() && !mayRemember(lane, append, usage)) {
       context.mark("intake.too_many_producers");
       String name = usage == null ? "#" + lane.info().topic() : usage.topic.name();
-      return "topic " + name + " has too many producers in log " + context.log();
+      return "topic " + name + Refusal.Busy.NO_ROW + context.log();
     }
     return overQuota;
   }

@@ -20,6 +20,7 @@ import dev.braid.sim.cluster.SimNode;
 import dev.braid.sim.cluster.SimProducer;
 import dev.braid.sim.cluster.Trap;
 import dev.braid.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,6 +174,24 @@ class ConfirmedRowsTest {
     shop.close();
 
     assertThat(shop.marks("intake.too_many_producers")).as("refusals").isZero();
+  }
+
+  @Test
+  void andItsRefusedSendsDoNotPauseOneAfterAnother() {
+    settings = settings.withDeduplicationBytes(PRODUCER_BYTES);
+    shop = new Shop(3, 300, settings);
+    SimProducer producer = shop.producers.getFirst();
+    shop.startingLanes.forEach(lane -> save(producer, lane));
+    List<Sent> sends = new ArrayList<>();
+    List<String> keys = shop.startingLanes.stream().map(ConfirmedRowsTest::keyOf).toList();
+    for (int i = 0; i < 6_000; i++) {
+      sends.add(producer.send(shop.world.dice().pick(keys), "order"));
+      shop.run(i % 200 == 199 ? 0.2 : 0);
+    }
+    shop.close();
+
+    assertThat(shop.marks("intake.too_many_producers")).isPositive();
+    assertThat(sends.stream().mapToLong(Sent::waitNanos).max().orElseThrow()).isLessThan(SECOND);
   }
 
   /** A send stays in its socket. The producer saves it by another way, and confirms it. */
