@@ -23,6 +23,8 @@ Health is degraded from that seal until `braid cluster upgrade`, which frees the
 Compare a run with no rollback, in which the lane saves the bookmark's messages, and is sealed and retired at the same moments. In format 5 a descendant keeps only the lane's ID, range and end, which are equal in both runs. The format is frozen, so it can keep no stamp.
 So the bookmark gets the same answers in both, and it must go on in the second. No node has seen both histories, so no node can say anything either. To doubt both would report a loss after ordinary splits and merges of a quiet key.
 
+A second model tried to make it loud, and could not. The new child may have the first one's ID, and its time of birth is retired with it. The bookmark must have been idle for longer than the retention, but so may a quiet key's be. Health only notes that an upgrade is due.
+
 It needs two changed disks. The upgrade ends it for later rollbacks.
 
 ## Test

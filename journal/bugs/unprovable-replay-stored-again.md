@@ -22,6 +22,18 @@ Promise 8 bounds a log's state, so it cannot keep a fingerprint of every expired
 1. Principal `a` has stored rows 0 to 100 as `outbox`, and they have expired. `b` sends row 50 under that name. In one history it is `a`'s row 50, and in another `b` is a second service, with a row of its own. The log's state and the request are the same in both. To refuse would let `a` [stop any producer by taking its name](departed-namesake-stops-a-producer.md), and would stop two that share one. So the row is stored in both.
 2. Once a log has had more names than its state can tell apart, two histories leave the same state: one in which this name has stored row 50, and one in which it has not. To refuse would stop new names in an old topic, and every producer that comes back with new rows.
 
+A second model looked for a truer answer than `STORED`, and found none that format 6 can give.
+
+| Attempt | Why it fails |
+| --- | --- |
+| Answer "unproved", and store nothing | `a` stores one row under a huge number, and lets it expire. Every row of `b`'s is then set aside |
+| The same, only for a producer that is `replaying` | The guide says to leave that option on, and a log is not told of it |
+| Store the row, and answer "unproved" | The second copy is stored all the same. It also stops a producer that is not `replaying`, and tells one that is that no replay will store the row |
+| Answer "unproved" for a dropped name | A name that comes back with new rows, and one new name in 65, could never store any |
+| Keep the digests of each name's last rows | It would catch a short replay, which is the usual one, but not a long one. It needs a new format, as does an answer of "stored, but perhaps twice" |
+
+So this is the one open wrong answer that needs no changed disk.
+
 ## What is not yet loud
 
 Format 5 has no place for the notes, and no name in a relayed send. An ID is a hash, so a log finds no namesake whose principal it was never told of. [The guide](../../docs/named-producers.md#possible-second-copies) lists those cases. All begin before `cluster upgrade`, but for a topic with more than 64 principals, and [some namesakes that meet only in a seal](../second-copies.md#a-change-of-principal).
