@@ -128,7 +128,7 @@ class LateLogsTest {
     return logs.size();
   }
 
-  private static boolean isOfALogOfLanes(byte[] frame) {
+  static boolean isOfALogOfLanes(byte[] frame) {
     try {
       return PeerMessage.CODEC.decode(frame) instanceof PeerMessage.OfLog it
           && it.log() != Ids.CONTROLLER_LOG;

@@ -192,7 +192,6 @@ class PledgeTest {
 
   /** Both still reach the controller's followers. */
   @Test
-  @KnownBug(value = "release-has-no-way-round-a-cut", failure = "saved within 5 s")
   void aCutThatMovesToBAndTheControllersLeaderStopsNoLog() {
     moveTheCutToB();
     Machine leader = cluster.leaderOf(Ids.CONTROLLER_LOG).machine();

@@ -90,6 +90,28 @@ class WrongClocksTest {
     }
   }
 
+  @Test
+  void aWelcomeFromNodesThatHaveRestartedInALaterEraAndHaveNoLeader() {
+    SimProducer earlier = cluster.producer("orders");
+    for (long skew : new long[] {60 * 24 * HOUR_MILLIS, 0}) {
+      cluster.nodes().forEach(node -> node.machine().skewWallClock(skew));
+      for (int step = 0; step < 10; step++) {
+        cluster.world().runFor(30 * SECOND);
+        cluster.await("it is saved", earlier.send("merchant", "order")::isSaved);
+      }
+    }
+    SimProducer producer = cluster.producer("orders");
+    cluster.nodes().forEach(node -> node.machine().kill());
+    Trap elections =
+        cluster.aim().atPeerFrame(it -> LateLogsTest.isOfALogOfLanes(it.bytes())).always().drop();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.world().runFor(3 * SECOND);
+    elections.disarm();
+    cluster.awaitWhole();
+
+    assertSettled(producer);
+  }
+
   /** Seed 6058. */
   @Test
   void aSlowProducerThatSendsBeforeItIsWelcomed() {

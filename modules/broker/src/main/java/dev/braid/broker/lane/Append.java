@@ -26,7 +26,7 @@ public class Append {
   public final long floor;
   public final long confirmed;
   public final int digest;
-  public final long stampMillis;
+  public long stampMillis;
   public final int round;
   public final boolean resent;
   public final int delayMillis;

@@ -15,9 +15,11 @@ import dev.braid.broker.controller.PlannedStops;
 import dev.braid.broker.recovery.CatalogGate;
 import dev.braid.broker.replica.LogLoops;
 import dev.braid.broker.replica.LogNews;
+import dev.braid.log.Arbitration;
 import dev.braid.protocol.codec.Format;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Clock;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +41,10 @@ final class Heartbeats {
   private final DiskProbe disk;
   private final ControllerSearch search;
   private final Fullness fullness;
+
+  /** Those of nodes that the controller's leader does not answer, for the next heartbeat. */
+  private final Set<Change> releases = new LinkedHashSet<>();
+
   private long beatAt;
   private boolean beatQueued;
   private boolean stopping;
@@ -113,7 +119,8 @@ final class Heartbeats {
     History.Point point = metadata.point();
     long savedVersion = gate.savedVersion();
     boolean answered = contact.isAnswered();
-    List<Change.NodeAdmitted> promises = fence.promises();
+    List<Change> own = Stream.concat(fence.promises().stream(), releases.stream()).toList();
+    releases.clear();
     var epochs = replicas.controller().map(Controller::epochsToReport).orElse(List.of());
     logs.askForNews(
         disk.hungNanos(),
@@ -125,7 +132,7 @@ final class Heartbeats {
                     point,
                     savedVersion,
                     answered,
-                    Stream.concat(news.changes().stream(), promises.stream()).toList(),
+                    Stream.concat(news.changes().stream(), own.stream()).toList(),
                     news.stalled(),
                     news.led(),
                     news.loads(),
@@ -167,6 +174,8 @@ final class Heartbeats {
     }
     if (!contact.isAnswered()) {
       search.passOnAddress(heartbeat);
+    } else if (!heartbeat.answered() && contact.leader() != node.id()) {
+      passOnReleases(heartbeat);
     }
     replicas.controller().ifPresent(it -> it.noteIfStopping(heartbeat));
     replicas
@@ -177,6 +186,20 @@ final class Heartbeats {
             () ->
                 node.peers()
                     .answer(heartbeat, metadata, controllerFor(heartbeat), LogLoads.UNKNOWN));
+  }
+
+  /**
+   * The sender's log may be stopped until one is committed, which is safe whoever asks. The rest of
+   * its heartbeat stays here, or the controller could not tell that it is cut off.
+   */
+  private void passOnReleases(PeerMessage.Heartbeat heartbeat) {
+    if (heartbeat.incarnation() == metadata.incarnationOf(heartbeat.node().id())
+        && !metadata.lacks(heartbeat.point())) {
+      heartbeat.news().stream()
+          .filter(it -> it instanceof Change.Arbitrated(_, Arbitration.Release _))
+          .filter(metadata::isNews)
+          .forEach(releases::add);
+    }
   }
 
   /**

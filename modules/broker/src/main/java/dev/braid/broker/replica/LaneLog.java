@@ -33,6 +33,7 @@ import dev.braid.log.store.Checkpoint;
 import dev.braid.log.store.Entry;
 import dev.braid.log.store.RewriteBudget;
 import dev.braid.protocol.codec.Format;
+import dev.braid.protocol.model.Era;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.ReplicaId;
 import dev.braid.protocol.port.Files;
@@ -171,6 +172,12 @@ final class LaneLog implements StateMachine, CheckedLog {
     compactor = null;
     digests.forget();
     appliedAt = node.nanos();
+    shareEra();
+  }
+
+  /** A node that has restarted welcomes producers with its time before any log has a leader. */
+  private void shareEra() {
+    node.clock().onEra(Era.of(lanes.clock().timeMillis()));
   }
 
   @Override
@@ -186,6 +193,7 @@ final class LaneLog implements StateMachine, CheckedLog {
       pasts.tell(leader.surges, replica);
     }
     evictions.onApplied(entry, lanes, replica);
+    shareEra();
     if (unusedSince.isPresent()) {
       firstTerm = replica.leader() == Ids.NO_NODE ? firstTerm : Math.min(firstTerm, replica.term());
       if (entry.point().term() >= firstTerm && lanes.openSegment().savedCount() != saved) {
