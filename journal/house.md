@@ -96,7 +96,7 @@ So each folder keeps its settings, and `operator`, `storage`, `stress` and `repo
 Two checks compared the old rigs with the new:
 
 - **A launcher that only writes down how it was called.** 167 of 173 scripts made the same set of calls, with the same flags, groups, heaps and input, for as far as they got in 3 to 9 s. One sends random bytes, and five never reached the launcher.
-- **Real nodes, on two cores.** At least one script of each folder had the same status before and after, but for `standbys`, which uses the rig of `suspects`, and `core`, which needs nine nodes.
+- **Real nodes, on two cores.** At least one script of each folder had the same status before and after, but for `standbys`, which uses the rig of `suspects`, and `core`, which needs nine nodes. The one of `connectors` [could not set up](bugs/one-nodes-rules-fail-kafka-sends.md#test) on either rig, and its control passes on the new one.
 
 ### `audit` is not yet folded into `check`
 

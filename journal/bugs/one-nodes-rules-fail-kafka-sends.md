@@ -30,3 +30,6 @@ A denial takes more calls, each with its audit line. A token that one node does 
 ## Test
 
 `StaleRulesIT`, and [its script](../../testing/repro/connectors/one-nodes-rules-fail-kafka-sends).
+
+The script now gives no verdict, on 0.2.0 or 0.3.0: its first records are not answered in 40 s. Its control passes.
+Node 3 logs that it refuses the other nodes' clients by its own rules (`ForwardedAuthorizer`), so the likely cause is that its lanes save nothing. The script needs a topic that node 3 does not lead.
