@@ -23,7 +23,7 @@ final class Brevity {
     this.timeline = timeline;
     this.stoppages =
         timeline.outages().stream()
-            .filter(_ -> pardon != Pardon.NONE)
+            .filter(_ -> pardon == Pardon.MAJORITY_DOWN || pardon == Pardon.OUTAGES)
             .map(
                 it ->
                     new Stoppage(

@@ -64,8 +64,7 @@ final class Stopwatch {
   void acknowledgement(Send send, long position) {
     brevities.forEach(
         (pardon, it) -> {
-          if (send.outcome() != Send.Outcome.KILLED
-              && (send.scheduled() >= 0 || pardon == Pardon.NONE)) {
+          if (send.outcome() != Send.Outcome.KILLED && counts(send, pardon)) {
             tally.ackWaited(pardon, it.waitOf(send, position), () -> it.explain(send, position));
           }
         });
@@ -79,6 +78,14 @@ final class Stopwatch {
     long acked = send.isAcked() || timeline.wasCutShort(send) ? send.settled() : Time.NEVER;
     boolean excused = excuses.cover(position, send.scheduled(), send.settled());
     tally.cell(cell(send, Cell.ACK, excused)).record(send.scheduled(), acked);
+  }
+
+  private boolean counts(Send send, Pardon pardon) {
+    return switch (pardon) {
+      case NONE -> true;
+      case SALES -> classes[send.key()] != KeyClass.HOT;
+      case MAJORITY_DOWN, OUTAGES -> send.scheduled() >= 0;
+    };
   }
 
   /**

@@ -52,6 +52,8 @@ public final class Tally {
   public enum Pardon {
     /** Nothing, not even the warm-up. */
     NONE,
+    /** All of it, if its key is a surge's; and otherwise nothing. */
+    SALES,
     /** The time in which most of its log's replicas were under a fault. */
     MAJORITY_DOWN,
     /** That, and the time until they had started and could be trusted. */

@@ -122,6 +122,7 @@ public final class Report {
         windows.quietP99During(timeline.workload().surges()).orElse(null));
     json.put("quiet_seconds_over_50ms", quiet.stream().filter(p99 -> p99 >= QUIET_MILLIS).count());
     put(json, "longest_write_ms", longestWaitMillis(Pardon.NONE));
+    put(json, "longest_write_outside_sales_ms", longestWaitMillis(Pardon.SALES));
     put(json, "longest_ack_wait_ms", longestWaitMillis(Pardon.MAJORITY_DOWN));
     put(json, "longest_wait_outside_outages_ms", longestWaitMillis(Pardon.OUTAGES));
     Workload workload = timeline.workload();

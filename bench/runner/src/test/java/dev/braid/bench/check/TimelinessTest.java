@@ -52,6 +52,16 @@ class TimelinessTest {
     assertThat(figure("longest_ack_wait_ms")).isEqualTo(2);
   }
 
+  @Test
+  void theLongestWriteOutsideTheSalesCountsTheWarmUpAndNoHotKey() throws IOException {
+    story.message(0, OTHER, 2, -9_000);
+    story.settle(0, OTHER, Outcome.ACKED, -3_000);
+    story.message(1, HOT, 1, -9_000);
+    story.settle(1, HOT, Outcome.ACKED, -1_000);
+    assertThat(figure("longest_write_ms")).isEqualTo(8_000);
+    assertThat(figure("longest_write_outside_sales_ms")).isEqualTo(6_000);
+  }
+
   private void strike(long atMillis, int log) {
     story.strikes.add(
         new Strike("kill", millis(atMillis), Time.NEVER, false, Set.of(log), Set.of(), null));
