@@ -18,7 +18,11 @@ final class Window {
   /** Under a standing delay it widens by one send, and one in this many, in each round trip. */
   private static final int WIDENING_SHARE = 8;
 
+  /** So many sends in one frame cost a node little more than one does. */
+  private static final int FRAME_SENDS = 16;
+
   private int sends = WIDEST;
+  private boolean isProbing;
   private boolean mayLeap = true;
   private long narrowedAt;
   private long resizedAt;
@@ -28,6 +32,14 @@ final class Window {
 
   int sends() {
     return sends;
+  }
+
+  /**
+   * How many may be in flight once the next frame has left. A narrow window holds back frames, but
+   * does not leave them empty: one send for each slow trip is less than even a quiet lane gets.
+   */
+  int sendsWithAFrame(int flying) {
+    return flying < sends && !isProbing ? Math.max(sends, FRAME_SENDS) : sends;
   }
 
   boolean isNarrowed() {
@@ -49,6 +61,7 @@ final class Window {
   /** After trouble, a lane is probed with one send, and not flooded. */
   void restart() {
     sends = 1;
+    isProbing = true;
   }
 
   /**
@@ -60,6 +73,7 @@ final class Window {
    * instead. It never does after crowding, which a leap would renew.
    */
   void onSaved(long now, long sentAt, long queuedNanos, int flying, int waiting) {
+    isProbing = false;
     if (sends == 1 && mayLeap) {
       mayLeap = false;
       sends = Math.max(2, Math.min(waiting / LEAP_SHARE, WIDEST / 2));

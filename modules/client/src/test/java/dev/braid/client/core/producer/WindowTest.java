@@ -59,6 +59,19 @@ class WindowTest {
     assertThat(window.sends()).isEqualTo(4);
   }
 
+  @Test
+  void aNarrowWindowLetsOutOneFullFrameAtATime() {
+    window.onSaved(SLOW, 0, SLOW, 1, 10);
+    assertThat(window.sendsWithAFrame(0)).isEqualTo(16);
+    assertThat(window.sendsWithAFrame(1)).isOne();
+  }
+
+  @Test
+  void aProbeGoesAlone() {
+    window.restart();
+    assertThat(window.sendsWithAFrame(0)).isOne();
+  }
+
   private int afterProbe(long queuedNanos, int waiting) {
     window.restart();
     window.onSaved(SLOW, 0, queuedNanos, 1, waiting);
