@@ -2,6 +2,7 @@ package dev.braid.client.core.producer;
 
 import dev.braid.client.core.Link;
 import dev.braid.client.core.Links;
+import dev.braid.client.core.Patience;
 import dev.braid.protocol.TokenBucket;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.port.Clock;
@@ -143,7 +144,8 @@ final class NodeRouter {
           ? link
           : bestRelay(node, null);
     }
-    Link detour = links.isUnusable(node) ? detourTo(node, link) : null;
+    // A home that has just taken a lost one's place has a crowd's handshakes to get through.
+    Link detour = home.lost || links.isUnusable(node) ? detourTo(node, link) : null;
     return detour != null ? detour : link;
   }
 
@@ -421,23 +423,22 @@ final class NodeRouter {
   }
 
   private void expectAnswer(Link link) {
-    expectAnswer(link, host.loop().nanos());
+    expectAnswer(link, host.loop().nanos(), 0);
   }
 
   /** Sends go by other relays meanwhile, and another handshake would only join the same queue. */
-  private void expectAnswer(Link link, long askedAt) {
-    host.loop()
-        .schedule(
-            Math.max(ANSWER_NANOS, Math.min(2 * quickestDialNanos, Link.DEAD_NANOS)),
-            () -> {
-              if (link.heardAt() > askedAt) {
-                return;
-              } else if (link.isCostlyToReplace()
-                  && host.loop().nanos() - askedAt < Link.DEAD_NANOS) {
-                expectAnswer(link, askedAt);
-              } else {
-                link.abandon();
-              }
-            });
+  private void expectAnswer(Link link, long askedAt, long waitedNanos) {
+    long nanos = Math.max(ANSWER_NANOS, Math.min(2 * quickestDialNanos, Link.DEAD_NANOS));
+    Patience.await(
+        host.loop(),
+        nanos,
+        () -> link.heardAt() > askedAt,
+        () -> {
+          if (link.isCostlyToReplace() && waitedNanos + nanos < Link.DEAD_NANOS) {
+            expectAnswer(link, askedAt, waitedNanos + nanos);
+          } else {
+            link.abandon();
+          }
+        });
   }
 }

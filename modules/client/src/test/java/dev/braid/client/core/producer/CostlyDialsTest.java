@@ -52,6 +52,19 @@ class CostlyDialsTest implements Link.Listener, Network {
   }
 
   @Test
+  void aLoopWhoseTurnsLastSecondsGivesItsRelaySeveralTurnsToAnswer() {
+    fake.costly = true;
+    router.distrust(relay);
+    relay.probe();
+    takeATurn(Link.DEAD_NANOS);
+    takeATurn(Link.DEAD_NANOS);
+    assertThat(dials).isZero();
+
+    takeATurn(Link.DEAD_NANOS);
+    assertThat(dials).isOne();
+  }
+
+  @Test
   void aDialThatCostNothingIsGivenUpAfterOne() {
     router.distrust(relay);
     passASecond();
@@ -70,7 +83,11 @@ class CostlyDialsTest implements Link.Listener, Network {
   }
 
   private void passASecond() {
-    fake.now += Clock.SECOND;
+    takeATurn(Clock.SECOND);
+  }
+
+  private void takeATurn(long nanos) {
+    fake.now += nanos;
     for (int due = fake.timers.size(); due > 0; due--) {
       fake.timers.remove().run();
     }
