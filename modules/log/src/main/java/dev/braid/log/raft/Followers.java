@@ -16,6 +16,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -29,6 +30,12 @@ final class Followers {
    * heartbeat. The controller's are told at once, since a starting client's read waits for them.
    */
   static final long QUIET_NANOS = 40 * Clock.MILLISECOND;
+
+  /** A follower that fell silent so long before the other was not lost with it. */
+  private static final long LOST_NANOS = Clock.SECOND;
+
+  /** With the usual timeout after it, a leader that has gone deaf is still replaced within 5 s. */
+  private static final long LAST_AWAITED_NANOS = 2 * Clock.SECOND;
 
   /** A full follower catches up on one log only if that takes at most this part of its space. */
   private static final int CATCH_UP_DIVISOR = 8;
@@ -162,6 +169,22 @@ final class Followers {
     return leader.remoteVotingMembers().stream()
         .filter(it -> leader.leaderState().getFollowerState(it).responseTimestamp() >= millis)
         .count();
+  }
+
+  /**
+   * Guard: a leader that has already lost one follower would step down when the other is slow. But
+   * an election needs that one too, and several trips to it. So it has longer to answer.
+   */
+  Optional<ReplicaId> lastToAwait(List<ReplicaId> voters) {
+    if (voters.size() != 2) {
+      return Optional.empty();
+    }
+    long leadNanos = of(voters.getFirst()).heardAt - of(voters.getLast()).heardAt;
+    ReplicaId last = leadNanos > 0 ? voters.getFirst() : voters.getLast();
+    return Math.abs(leadNanos) > LOST_NANOS
+            && context.nanos() - of(last).heardAt < LAST_AWAITED_NANOS
+        ? Optional.of(last)
+        : Optional.empty();
   }
 
   boolean isWithheldFrom(ReplicaId follower) {

@@ -323,9 +323,22 @@ public final class Raft {
   /** Guard: a leader would step down when both followers' disks stall, which no election mends. */
   private void onSyncing(ReplicaId from, LogMessage.Syncing syncing) {
     if (isLeader() && syncing.term() == state.term()) {
-      Optional.ofNullable(state.leaderState().getFollowerStateOrNull(new Endpoint(from)))
-          .ifPresent(progress -> progress.responseReceived(-1, scheduler.millis()));
+      countAsHeard(from);
     }
+  }
+
+  /** At each tick while it leads. */
+  public void awaitLastFollower() {
+    if (isLeader()) {
+      followers
+          .lastToAwait(Endpoint.idsOf(state.remoteVotingMembers()))
+          .ifPresent(this::countAsHeard);
+    }
+  }
+
+  private void countAsHeard(ReplicaId follower) {
+    Optional.ofNullable(state.leaderState().getFollowerStateOrNull(new Endpoint(follower)))
+        .ifPresent(progress -> progress.responseReceived(-1, scheduler.millis()));
   }
 
   private void onAppended(ReplicaId from, LogMessage.Appended appended) {

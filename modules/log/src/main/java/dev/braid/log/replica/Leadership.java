@@ -167,6 +167,7 @@ final class Leadership {
 
   void tick(Members members, List<ReplicaId> wanted, Standing own, boolean slowDisk) {
     followers.tick(members, lastIndexAtTick);
+    raft.awaitLastFollower();
     transfer.observeLoad(lastIndexAtTick);
     lastIndexAtTick = tail.last().index();
     membership.setWanted(wanted);
