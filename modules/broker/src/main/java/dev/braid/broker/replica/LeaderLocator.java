@@ -43,8 +43,8 @@ final class LeaderLocator {
 
   /**
    * If another node leads the log, now or soon, a producer whose append for it was relayed to that
-   * silent node is told unasked. It has been relayed all the same, since this node's news may be
-   * the older.
+   * silent node, or refused since that is backed up, is told unasked. A silent one is relayed to
+   * all the same, since this node's news may be the older.
    */
   void onRelayedToSilentNode(Client client, int log, int silent) {
     Routes routes = logs.routeTo(log);
