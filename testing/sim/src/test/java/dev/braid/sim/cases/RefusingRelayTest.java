@@ -77,7 +77,9 @@ class RefusingRelayTest {
   }
 
   private void backUp(SimNode relay, SimNode leader, int log) {
-    shop.world.network().tap(frame -> frame.to() == leader.machine() && isRelayed(frame) ? 300 * MILLISECOND : 0);
+    shop.world
+        .network()
+        .tap(frame -> frame.to() == leader.machine() && isRelayed(frame) ? 300 * MILLISECOND : 0);
     RawClient crowd = new RawClient(shop.cluster, "crowd", relay).greet();
     for (int i = 0; i < 2_000; i++) {
       crowd.send(new Request.Relay(leader.id(), Request.CODEC.encode(new Request.Locate(log))));

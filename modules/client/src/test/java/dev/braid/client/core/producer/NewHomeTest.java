@@ -38,7 +38,8 @@ class NewHomeTest implements Link.Listener {
   }
 
   private Link welcome(Link link) {
-    link.onFrame(fake, Reply.CODEC.encode(new Reply.Welcome(Limits.PROTOCOL_VERSION, link.node(), 1, 0, 0)));
+    link.onFrame(
+        fake, Reply.CODEC.encode(new Reply.Welcome(Limits.PROTOCOL_VERSION, link.node(), 1, 0, 0)));
     return link;
   }
 
