@@ -131,6 +131,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A broker that is full, though no lane is](relief.md)
 - [Balance by room](balance.md): logs and lanes leave a loop that is nearly full
 - [Fair senders](fair-senders.md): how a full node shares itself between relays and other clients
+- [Starved machines](starved-machines.md): why a few paths stood still after a lost zone, while the rest recovered
 - [Judging a node against its peers](churn.md)
 - [Tenants](tenants.md): limits at the decoder, and a fair share of the loop
 - [Stored formats](stored-formats.md): one number, and `@Since`

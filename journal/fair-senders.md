@@ -123,3 +123,5 @@ It no longer does, and with that alone the test passes. The wider rounds were th
 - The longest write is worse than the 7.7 s of the run before. That had other machines and a different measure, so we cannot tell whether the rules that were taken back cost it.
 - Sends of over 500 ms still spent most of their time in their producers: 706 ms, against 8 in a relay. This run recorded no stories, so it does not say which logs waited.
 - Half of the brokers were on time 3 s after the cold start, and 90% after 5 s.
+
+[A later run with stories](starved-machines.md) found what they waited for.
