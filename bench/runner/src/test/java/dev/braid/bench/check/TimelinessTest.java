@@ -56,8 +56,8 @@ class TimelinessTest {
   void theLongestWriteOutsideTheSalesCountsTheWarmUpAndNoHotKey() throws IOException {
     story.message(0, OTHER, 2, -9_000);
     story.settle(0, OTHER, Outcome.ACKED, -3_000);
-    story.message(1, HOT, 1, -9_000);
-    story.settle(1, HOT, Outcome.ACKED, -1_000);
+    story.message(7, HOT, 1, -9_000);
+    story.settle(7, HOT, Outcome.ACKED, -1_000);
     assertThat(figure("longest_write_ms")).isEqualTo(8_000);
     assertThat(figure("longest_write_outside_sales_ms")).isEqualTo(6_000);
   }
