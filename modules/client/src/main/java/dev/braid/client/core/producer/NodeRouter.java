@@ -145,8 +145,14 @@ final class NodeRouter {
           : bestRelay(node, null);
     }
     // A home that has just taken a lost one's place has a crowd's handshakes to get through.
-    Link detour = home.lost || links.isUnusable(node) ? detourTo(node, link) : null;
+    boolean isHeldUp = home.lost || isStalledHome(link) || links.isUnusable(node);
+    Link detour = isHeldUp ? detourTo(node, link) : null;
     return detour != null ? detour : link;
+  }
+
+  /** A node that is behind reads its relays sooner than it answers one client's probe. */
+  private boolean isStalledHome(Link link) {
+    return relays && link != null && link.isStalled();
   }
 
   /** Null if no other node is answering either. */
@@ -166,7 +172,10 @@ final class NodeRouter {
       return link.silentNanos() >= Links.UNUSABLE_NANOS && detourTo(node, link) != null;
     }
     Link direct = homeFor(node).node == node ? links.to(node) : null;
-    return direct != null && direct.wasWelcomed() && !links.isUnusable(node);
+    return direct != null
+        && direct.wasWelcomed()
+        && !isStalledHome(direct)
+        && !links.isUnusable(node);
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.Routes;
 import dev.braid.protocol.wire.Reply;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A producer with two connections, to two districts of two nodes. */
@@ -19,13 +20,31 @@ class NewHomeTest implements Link.Listener {
   private final Links links = new Links(fake.host, new Contact(Address.parseAll("a:1"), ""), this);
   private final NodeRouter router = new NodeRouter(fake.host, links, new ProducerBudget(2));
 
-  @Test
-  void sendsForALostHomesSuccessorGoByAnotherRelayUntilItsHandshakeEnds() {
+  @BeforeEach
+  void start() {
     links.learn(
         IntStream.rangeClosed(1, 4)
             .mapToObj(node -> new Routes.ToNode(node, new Address("node", node)))
             .toList());
     router.start();
+  }
+
+  @Test
+  void sendsForAStalledHomeGoByAnotherRelayUntilItAnswersItsProbe() {
+    Link stalled = welcome(router.linkFor(1));
+    Link other = welcome(router.linkFor(2));
+    int node = stalled.node();
+
+    stalled.markStalled();
+    assertThat(router.linkFor(node)).isSameAs(other);
+    assertThat(router.hasBetterThan(other, node)).isFalse();
+
+    stalled.onFrame(fake, Reply.CODEC.encode(new Reply.Reached(node, 0, 0, 0)));
+    assertThat(router.linkFor(node)).isSameAs(stalled);
+  }
+
+  @Test
+  void sendsForALostHomesSuccessorGoByAnotherRelayUntilItsHandshakeEnds() {
     Link lost = welcome(router.linkFor(1));
     Link other = welcome(router.linkFor(2));
     int successor = 4 - lost.node();
