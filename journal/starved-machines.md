@@ -37,3 +37,7 @@ In the simulator, a lane of 8 sends a second whose answers take up to a second w
 
 ## Wrong guesses
 [The earlier leads](fair-senders.md#what-is-left) were the order of tokens, and a relay's queue. Neither showed: late sends asked often, and were told that the way was sound. Relays reported long queues mostly for the three starved nodes.
+
+## On 90 brokers
+**The question** for the next visit: the first run with these changes held, but on quieter machines. Does the old code fail on machines where the new holds?
+The next run missed, so that gave way to another question: on those same machines, with stories, what do the waits over 5 s now wait for?
