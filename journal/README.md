@@ -66,6 +66,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [No group coordinator](no-group-coordinator.md), and [strict or relaxed](strict-or-relaxed.md) lineage
 - [Handlers](handlers.md): one scheduler for batches and concurrent calls, and a slice that stays while its calls run
 - [Poison messages](poison.md): bad message, bad worker or outage; and why brokers write the dead letters
+- [Messages that kill or hang their workers](deadly-messages.md): a search in growing steps, and a worker that gives up
 - [A review of groups and workers](review-groups.md): hung calls, runs of poison messages, and a report that stopped a node
 - [A review of the last fixes](review-late-fixes.md): two open stalls, when large poison messages fill a worker's buffer
 - [A node's threads](node-threads.md), and [clocks](clocks.md) that are wrong, or that move

@@ -1526,3 +1526,9 @@ The three lenient parts were then taken back, as that reader proposed. `PoisonIT
 
 Another model then read those three tests as they now stand, and found no limit, load or seed changed. It judged the largest bundle as strict as the first.
 It judged the rest **slightly more lenient,** where the first reader had accepted or proposed them: they wait out an answer which says that a leader is missing, without proving that one changed. `PoisonIT` also matches two commands' standard error now. Those were kept, since the manual allows such an answer, and the first whole one is judged.
+
+## Workers that stop when they hang
+
+| Test | What changed | Why the old one was wrong | Second reader |
+| --- | --- | --- | --- |
+| `ClientLimitsTest.aHungMessageStopsNoOtherKeyOfTwoWorkers` | It is no longer marked, and a worker that stops is started again. Its load, times and assertion are unchanged | No system could pass it while a call cannot be stopped. The fix ends the process, which needs a supervisor | Not yet read |

@@ -20,7 +20,7 @@ In the control the program answers `retry`. The message is listed and skipped, a
 
 When the program fails, its oldest unanswered message takes the path of [a call that has timed out](timed-out-message-is-never-isolated.md), by a `HandlerEndedException`. It is reported and isolated, and at later starts [other messages go first](crashing-message-goes-first.md). The other unanswered calls count as never made.
 
-A message that [kills the worker's own process](message-kills-its-worker.md) is still not found.
+A message that [kills the worker's own process](message-kills-its-worker.md) is found in another way.
 
 ## Cost
 

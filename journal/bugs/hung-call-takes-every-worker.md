@@ -1,10 +1,8 @@
 # hung-call-takes-every-worker
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: an independent review of c79de7e
-- Summary: One message that hangs its handler stops other keys, in a group of one or two workers, or of more after a restart of all its log's replicas
-- Fix: argued
 
 ## How it showed
 
@@ -16,13 +14,14 @@ A call that has timed out cannot be stopped, and keeps its place among its worke
 
 ## Fix
 
-Once a message has stopped two workers, and as many as are still working, it gets a slice of its own and is sent to nobody (`Failures.isHeldBack`). It is tried again when one of those recovers or goes, or more workers join. It is reported as stuck, and can be skipped or dead-lettered.
+Once a message has stopped two workers, and as many as are still working, it gets a slice of its own and is sent to nobody (`Failures.isHeldBack`). It is tried again when one of those recovers, or another worker joins. It is reported as stuck, and can be skipped or dead-lettered.
 
 A worker whose batch timed out now counts too, once a message that the batch may have held has timed out alone.
 
 A new leader used to count again, so each failover cost two more workers. A leader now tells its followers which message has stopped which worker, at each of that worker's statuses (`PeerMessage.Hung`), and its successor starts from that.
 
-**Still open:** a group of one or two workers that each make one call at a time stops until a third starts. **No fix is possible** while a call cannot be stopped, and a handler is promised no more calls at once than it asked for. A lone worker then has no call left. With two, a message that hangs every handler and a worker that hangs on any message look the same until the second worker has tried it, and the guarantees promise that a hung worker's messages go to another.
+That left a group of one or two workers stopped until a third started. With two, a message that hangs every handler and a worker that hangs on any message look the same until the second has tried it. And a call cannot be stopped, but its process can.
+So a worker that has had no room for a call for a minute now stops with an error, for its supervisor to restart. The message then has ever rarer attempts: see [the design](../deadly-messages.md).
 
 **Tried, and undone:** never giving a hung message to the last working worker. The marked test then passes, and `HandlerCallsTest.aCallThatTimesOutLosesItsSlice` fails: a sound order waits for as long as one of two workers is hung. That only trades one stop for another, and breaks a promise.
 
@@ -30,8 +29,8 @@ That news is not committed, so a log counts again if all its replicas restart to
 
 ## Cost
 
-A sound message whose calls hung on two bad workers waits for them, where another worker could have taken it. One more message between nodes, which a node of an earlier version answers by closing the connection.
+A sound message whose calls hung on two bad workers waits for them, where another worker could have taken it. A worker with no supervisor stays stopped, though its calls might have ended in time. A group of one or two stands still for the timeout and that minute at each attempt. One more message between nodes, which a node of an earlier version answers by closing the connection.
 
 ## Test
 
-`ClientLimitsTest.oneMessageThatHangsItsHandlerStopsNoOtherKey`. For batches and failovers, `HungCallsTest` and `HungBatchIT`. `aHungMessageStopsNoOtherKeyOfTwoWorkers` is marked.
+`ClientLimitsTest.oneMessageThatHangsItsHandlerStopsNoOtherKey`. For batches and failovers, `HungCallsTest` and `HungBatchIT`. For restarts, `aHungMessageStopsNoOtherKeyOfTwoWorkers`, `DeadlyMessageTest` and [its script](../../testing/repro/gateways/hung-call-takes-every-worker).

@@ -1,15 +1,12 @@
 # message-kills-its-worker
 
-- Status: open
+- Status: fixed
 - Class: Stops
 - Found by: the fix of [crashing-message-is-never-stuck](crashing-message-is-never-stuck.md), of which it is what is left
-- Summary: A message that kills a worker's whole process, each time it is started, stops its slice, is never reported, and cannot be skipped
 
 ## How it showed
 
 A message that kills a worker's whole process, each time it is started, stops its slice, is never reported, and cannot be skipped.
-
-It has been shown only in the simulator.
 
 ## Cause
 
@@ -17,12 +14,14 @@ Only a worker reports a failure. The leader counts nothing against a message who
 
 ## Fix
 
-None has been tried. The leader could list the first message of a slice that has lost several workers at one offset. But a worker dies with all its slices and its last progress, so most such messages would be sound, and an operator might skip one.
-To name the right one, a worker would have to tell its leader of each suspect call, and wait for an answer before making it.
+The leader notes what a lost worker had been sent. After two losses over the same messages it sends them in steps, and lists one that is alone at three more. That gets a slice of its own, and ever rarer attempts. Nothing new is stored or sent: see [the design](../deadly-messages.md).
 
-Or the leader could do it alone, with no new format. After two workers are lost at one offset, it would send the slice a message at a time, and list one that is alone at several more losses. That has not been built.
-It would need random waits, so that a sound message of another slice is not always beside the bad one. And it must leave out copiers, which report progress only as they commit.
+## Cost
+
+Finding a message takes five deaths, and a few more behind a large batch. A sound message may be listed until its next attempt. A slice that has lost two workers for another reason is slow for up to some 300 round trips.
+
+A leader tells its followers only of a message that it has listed. So a change of leader during the search starts it again, as does a restart of all a log's replicas.
 
 ## Test
 
-`SlowFailuresTest.aMessageThatKillsItsWorkersIsReported` is marked.
+`SlowFailuresTest.aMessageThatKillsItsWorkersIsReported`, `DeadlyMessageTest`, and [its script](../../testing/repro/groups/message-kills-its-worker.sh).

@@ -28,6 +28,14 @@ _STARVED_SECONDS = 0.4
 
 _MOST_CAUSES = 32
 
+# A worker that can begin no call gives up after this long, or its timeout if that is longer.
+HUNG_SECONDS = 60
+
+HUNG = (
+    "the worker has stopped, because its calls have all timed out and none has returned. Restart its process."
+    " 'braid group describe' lists any message that is stuck"
+)
+
 
 @dataclass(frozen=True, kw_only=True)
 class WorkerOptions:
@@ -77,6 +85,8 @@ class Member:
         self._call_ended_at = -inf
         self._stream: _Stream | None = None
         self._stopping = self._aborted = False
+        self._hung_for = 0.0
+        self.has_hung = False
 
     def forward_to(self, topics: Sequence[str]) -> None:
         """Before `run`."""
@@ -92,6 +102,18 @@ class Member:
                     self._gateways.run("Consume", stream)
                 finally:
                     stream.close()
+        if self.has_hung:
+            raise BraidError("ABORTED", HUNG)
+
+    def _count_hang(self, seconds: float) -> None:
+        """So long has passed, in which this process ran. Only its end can end calls that never return."""
+        with self._changed:
+            ages = [time.monotonic() - began for began in self._running.values()]
+        is_full = len(ages) >= self._options.concurrency and min(ages) >= self._options.handler_timeout
+        self._hung_for = self._hung_for + seconds if is_full and not self._stopping else 0
+        if self._hung_for > max(HUNG_SECONDS, self._options.handler_timeout):
+            self.has_hung = True
+            self.stop()
 
     def stop(self) -> None:
         self._stopping = True
@@ -182,6 +204,7 @@ class _Stream:
             raise SilenceError("UNAVAILABLE", "the gateway is silent")
         self.tell_watchdog()
         watchdog.require()
+        self._member._count_hang(min(gap, SILENCE_SECONDS))
         has_more_places = any(it not in self._member._running for it in self._hung)
         if self._member._stopping or has_more_places:
             self.leave()
@@ -203,6 +226,7 @@ class _Stream:
             while self._ages() or (len(member._running) >= member._options.concurrency and not member._stopping):
                 self.tell_watchdog()
                 member._changed.wait(SLOW_CALL_SECONDS)
+                member._count_hang(SLOW_CALL_SECONDS)
             if self._opening:
                 watchdog.tell(self._key, self._opening, None)
                 self._opening = None

@@ -1,14 +1,15 @@
 """The producers and the worker for programs that use threads, or none."""
 
 import inspect
+import os
 import queue
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import TypeVar
 
-from ._cluster import Cluster
-from ._member import Call, Member, WorkerOptions
+from ._cluster import Cluster, log
+from ._member import HUNG, Call, Member, WorkerOptions
 from ._outputs import Outputs, require_topics
 from ._sender import ProducerOptions, Sender, require_name
 from ._types import Delivery, Message, Receipt
@@ -107,9 +108,15 @@ class Worker:
         self._concurrency = options.concurrency
         self._calls: queue.SimpleQueue[Call | None] = queue.SimpleQueue()
         self._failure: BaseException | None = None
+        self._is_the_program = False
 
     def run(self) -> None:
-        """Returns after `stop`. It outlasts any outage, and raises only what a retry cannot mend."""
+        """Returns after `stop`. It outlasts any outage, and raises only what a retry cannot mend.
+
+        Calls that hang for good have this thread too, so it cannot raise for those. If it is the main thread, the
+        process then ends with status 1, so that it is restarted.
+        """
+        self._is_the_program = threading.current_thread() is threading.main_thread()
         for task in [lambda: self._member.run(self._calls.put)] + [self._make_calls] * (self._concurrency - 1):
             threading.Thread(target=self._run_part, args=[task], name="braid-worker", daemon=True).start()
         self._run_part(self._make_calls)
@@ -127,6 +134,10 @@ class Worker:
         except BaseException as e:
             self._failure = self._failure or e
             self._member.abort()
+            if self._member.has_hung:
+                log.critical(HUNG)
+                if self._is_the_program:
+                    os._exit(1)
         self._calls.put(None)
 
     def _make_calls(self) -> None:

@@ -35,6 +35,16 @@ options = braid.WorkerOptions(handler_timeout=600)
 braid.Worker(braid.Cluster(sys.argv[1]), "topic", "group", lambda _: ctypes.PyDLL(None).sleep(600), options).run()
 """
 
+HUNG_WORKER = """
+import asyncio, braid, braid.aio, sys, threading
+braid._member.HUNG_SECONDS = 1
+address, topic, kind = sys.argv[1:]
+cluster, options = braid.Cluster(address), braid.WorkerOptions(handler_timeout=1)
+if kind == "threaded":
+    braid.Worker(cluster, topic, kind, lambda _: threading.Event().wait(), options).run()
+asyncio.run(braid.aio.Worker(cluster, topic, kind, lambda _: asyncio.Event().wait(), options).run())
+"""
+
 
 def command(*words):
     subprocess.run([os.environ["BRAID"], *words], check=True, stdout=subprocess.DEVNULL)
@@ -578,6 +588,15 @@ class ClientTest(unittest.TestCase):
         worker = braid.aio.Worker(link.cluster, self.topic, "group", handle, options)
         asyncio.run(asyncio.wait_for(worker.run(), 60))
         self.assertEqual(len(calls), 2)
+
+    def test_a_worker_whose_calls_all_hang_ends_its_process(self):
+        with Producer(CLUSTER, self.topic) as producer:
+            producer.send(PAYMENT)
+        for kind in "threaded", "asyncio":
+            line = [sys.executable, "-c", HUNG_WORKER, CLUSTER.addresses[0], self.topic, kind]
+            ended = subprocess.run(line, stderr=subprocess.PIPE, text=True, timeout=120)
+            self.assertEqual(ended.returncode, 1)
+            self.assertIn("its calls have all timed out", ended.stderr)
 
     def test_poison_goes_to_the_dead_letters(self):
         def handle(batch):

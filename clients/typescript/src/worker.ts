@@ -9,7 +9,7 @@ import type { ConsumeRequest } from "./generated/braid/v1/ConsumeRequest.js";
 import type { ConsumeResponse__Output as Response } from "./generated/braid/v1/ConsumeResponse.js";
 import { fromWire } from "./messages.js";
 import { BatchOutputs } from "./outputs.js";
-import { type Delivery, type Outputs, PoisonMessageError } from "./types.js";
+import { BraidError, type Delivery, type Outputs, PoisonMessageError } from "./types.js";
 import { startVouchers } from "./vouchers.js";
 
 const SILENCE_MS = 2_000;
@@ -24,6 +24,14 @@ const STARVED_MS = 400;
 
 /** After a call that blocks the event loop, its worker leaves the loop to others for this share of that time. */
 const REST_SHARE = 0.05;
+
+/** A worker that can begin no call gives up after this long, or its timeout if that is longer. */
+const HUNG_MS = 60_000;
+const HUNG_TICK_MS = 1_000;
+
+const HUNG =
+  "the worker has stopped, because its calls have all timed out and none has returned. Restart its process." +
+  " 'braid group describe' lists any message that is stuck";
 
 /** What a worker keeps from one stream to the next. */
 interface Lasting {
@@ -69,7 +77,8 @@ export class Worker {
   readonly #lasting: Lasting;
   #membership?: Membership;
   #stopping = false;
-  #failure?: TypeError;
+  #failure?: Error;
+  #hungMillis = 0;
 
   constructor(cluster: Cluster, topic: string, group: string, handler: ForwardingHandler, options: WorkerOptions = {}) {
     const {
@@ -111,6 +120,7 @@ export class Worker {
   async run({ signal }: { signal?: AbortSignal } = {}): Promise<void> {
     const stop = () => this.stop();
     const places = () => this.#concurrency - this.#lasting.calls.size;
+    const watch = setInterval(() => this.#countHang(), HUNG_TICK_MS).unref();
     signal?.addEventListener("abort", stop);
     try {
       while (!this.#stopping && !signal?.aborted) {
@@ -121,6 +131,7 @@ export class Worker {
       }
       if (this.#failure) throw this.#failure;
     } finally {
+      clearInterval(watch);
       signal?.removeEventListener("abort", stop);
     }
   }
@@ -129,6 +140,16 @@ export class Worker {
   stop(): void {
     this.#stopping = true;
     this.#membership?.write({ leave: {} });
+  }
+
+  /** It counts ticks, so that a pause of this process is one. Only its end can end calls that never return. */
+  #countHang(): void {
+    const { calls, timeoutMillis } = this.#lasting;
+    const timedOut = [...calls.values()].filter((began) => performance.now() - began >= timeoutMillis);
+    this.#hungMillis = timedOut.length >= this.#concurrency && !this.#stopping ? this.#hungMillis + HUNG_TICK_MS : 0;
+    if (this.#hungMillis <= Math.max(HUNG_MS, timeoutMillis)) return;
+    this.#failure = new BraidError("ABORTED", HUNG);
+    this.stop();
   }
 
   /** A generator returns before its body runs, so that must not acknowledge the batch. */

@@ -66,6 +66,8 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
   /** No call may begin, though the loop may have yet to stop the core. */
   private volatile boolean aborted;
 
+  private volatile boolean hasHung;
+
   private final Optional<ExecutorService> ownExecutor;
   private final ThreadLocal<Boolean> inCall = new ThreadLocal<>();
   private final Set<ThreadedWorker> running;
@@ -95,8 +97,25 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
             : Optional.empty();
     this.executor = given.or(() -> ownExecutor).orElse(null);
     running.add(this);
-    thread.start();
+    start();
     loop.execute(() -> core.start(Waits.nanos(timeout), () -> ready.complete(null)));
+  }
+
+  /** Another thread keeps the JVM alive in its place, since a hung call must not do that. */
+  private void start() {
+    thread.setDaemon(true);
+    thread.start();
+    new Thread(this::outliveThread, "braid-keeper-" + spec.group()).start();
+  }
+
+  private void outliveThread() {
+    try {
+      while (thread.isAlive() && !hasHung) {
+        thread.join(WATCH_NANOS / Clock.MILLISECOND);
+      }
+    } catch (InterruptedException toldToEnd) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Its loop may have lost one of its tasks. */
@@ -306,11 +325,15 @@ final class ThreadedWorker implements Worker, WorkerCore.Owner {
   @Override
   public void onStopped(Optional<Problem> problem) {
     running.remove(this);
+    if (core.hasHung()) {
+      LOG.error("In group {}, {}", spec.group(), problem.map(Problem::message).orElse(""));
+    }
     ready.completeExceptionally(
         new BraidException(
             problem.orElse(new Problem(Problem.Code.UNAVAILABLE, "the worker was stopped"))));
     problem.ifPresentOrElse(
         it -> stopped.completeExceptionally(new BraidException(it)), () -> stopped.complete(null));
+    hasHung = core.hasHung();
     wake();
   }
 

@@ -18,8 +18,10 @@ public interface Worker extends AutoCloseable {
 
   /**
    * Completes when it has stopped, or fails with a {@link BraidException} if its topic or group is
-   * deleted. If the worker's own code fails, as it may while the heap is full, it stops as in a
-   * crash, and this fails with that error.
+   * deleted. It also fails once calls that have timed out have left it no room for a minute, or for
+   * the handler timeout if that is longer: end the process then, so that it is restarted. If the
+   * worker's own code fails, as it may while the heap is full, it stops as in a crash, and this
+   * fails with that error.
    */
   CompletableFuture<Void> stopped();
 

@@ -11,7 +11,8 @@ import java.util.concurrent.Executor;
  * @param name for people, in {@code group describe}
  * @param group how to create the group, if it does not exist
  * @param handlerTimeout how long a call may take before its messages go to other workers. The call
- *     is not interrupted, and counts towards {@code concurrency} until it ends
+ *     is not interrupted, and counts towards {@code concurrency} until it ends. If such calls leave
+ *     no room for a minute, the worker {@linkplain Worker#stopped stops}
  * @param bufferBytes the most that it holds of messages that are waiting or in calls, with an
  *     estimate for the objects of those that it has decoded. A larger page is taken only when it
  *     holds nothing else. Failing messages that fill it do not stop it from decoding the next.

@@ -35,7 +35,7 @@ public enum CopyKind {
       return Optional.of(PARTITIONS);
     }
     return of(group.name())
-        .filter(_ -> !group.settings().strict() && group.deadLetters().isEmpty())
+        .filter(_ -> group.mayBeOfCopiers())
         .filter(
             kind ->
                 kind == MIRROR

@@ -149,7 +149,9 @@ final class BacklogReader implements BacklogThrottle.Reader {
     }
     double offsetsInPage =
         scan.stream()
-            .mapToDouble(sender -> sender.pageBytes() / sender.share.bytesPerOffset(stretch))
+            .mapToDouble(
+                sender ->
+                    sender.credit.pageBytes(context.nanos()) / sender.share.bytesPerOffset(stretch))
             .min()
             .orElseThrow();
     long offsets = Math.min(stretch.end(), limit) - from;

@@ -42,6 +42,10 @@ final class DeadLetterRecord {
       return Records.id(record, 0, record.length);
     }
 
+    long position() {
+      return Records.position(record, 0, record.length);
+    }
+
     SubKey subKey() {
       return SubKey.of(Records.message(record, 0, record.length));
     }
@@ -93,10 +97,14 @@ final class DeadLetterRecord {
   /** Of items with consecutive offsets. */
   static Page pageOf(List<Item> items) {
     long from = items.getFirst().offset;
+    return pageBetween(Delivery.REPLAYED, from, from + items.size(), items);
+  }
+
+  static Page pageBetween(long lane, long from, long to, List<Item> items) {
     ByteWriter out = new ByteWriter();
     items.forEach(
         item -> out.varint(item.offset - from).varint(item.logTimeMillis).bytes(item.record));
-    return new Page(Delivery.REPLAYED, from, from + items.size(), out.finish());
+    return new Page(lane, from, to, out.finish());
   }
 
   static byte[] wrap(Item original, MessageId id, Origin origin) {

@@ -120,10 +120,10 @@ public final class DeliveryManager {
   /** The term has begun. */
   public void start() {
     sync(context.lanes().all().stream().map(Lane::id).toList(), true);
-    for (PeerMessage.Hung hung : registry.hungIn(context.log())) {
-      LaneDelivery delivery = deliveryOf(hung.lane(), hung.group().id());
+    for (Casualties.News news : registry.hungIn(context.log())) {
+      LaneDelivery delivery = deliveryOf(news.hung().lane(), news.hung().group().id());
       if (delivery != null) {
-        delivery.failures.inherit(hung);
+        delivery.failures.inherit(news);
       }
     }
     advance();
@@ -229,6 +229,7 @@ public final class DeliveryManager {
       surges.setApart(delivery);
       balancer.tend(delivery);
       delivery.lag.tick();
+      delivery.failures.tick();
       delivery.chase();
       delivery.pump();
     }
@@ -307,8 +308,8 @@ public final class DeliveryManager {
       return;
     }
     switch (operation) {
-      case Operation.SkipMessage skip -> delivery.failures.skip(skip.id(), done);
-      case Operation.DeadLetterMessage it -> delivery.failures.deadLetter(it.id(), done);
+      case Operation.SkipMessage skip -> delivery.failures.removals.skip(skip.id(), done);
+      case Operation.DeadLetterMessage it -> delivery.failures.removals.deadLetter(it.id(), done);
       case Operation.ReleaseSubKey release -> delivery.deadLetters.release(release, done);
     }
   }

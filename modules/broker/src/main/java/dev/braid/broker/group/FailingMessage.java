@@ -19,6 +19,8 @@ final class FailingMessage {
   /** The workers on which a call with it has timed out. */
   final Set<Long> hungWorkers = new HashSet<>();
 
+  final StoppedWorkers stopped = new StoppedWorkers();
+
   // The last report, and what had been counted before its grant.
   Failure failure;
   long grant;
@@ -28,8 +30,7 @@ final class FailingMessage {
   /** Where its lane ended, if its last attempt ended its worker's handler; or else 0. */
   long endedHandlerAt;
 
-  FailingMessage(SliceSender sender, Failure failure, long now) {
-    long claimed = failure.subKey().position();
+  FailingMessage(SliceSender sender, long claimed, Failure failure, long now) {
     this.replayed = sender instanceof ReplaySender;
     this.position = sender.range.contains(claimed) ? claimed : sender.range.start();
     this.sinceNanos = now;
@@ -59,6 +60,11 @@ final class FailingMessage {
         && !failure.error().equals(Failure.TIMEOUT)) {
       endedHandlerAt = sender.groupLane.lane.end();
     }
+  }
+
+  /** Whether the sender's worker has outlived a call with it. */
+  boolean wasReportedUnder(SliceSender sender) {
+    return grant == sender.grant && !failure.error().equals(Failure.CRASH);
   }
 
   boolean wasLastRejected() {

@@ -1,8 +1,6 @@
 package dev.braid.broker.group;
 
 import dev.braid.broker.cluster.PeerMessage;
-import dev.braid.broker.lane.Command;
-import dev.braid.broker.lane.Parking;
 import dev.braid.broker.lead.LeaderContext;
 import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.DeadLetterPolicy;
@@ -14,18 +12,14 @@ import dev.braid.protocol.model.Position;
 import dev.braid.protocol.model.Range;
 import dev.braid.protocol.model.SubKey;
 import dev.braid.protocol.port.Clock;
-import dev.braid.protocol.wire.Problem;
 import dev.braid.protocol.wire.Request;
-import dev.braid.protocol.wire.Result;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.Set;
 
 /**
  * The messages that one delivery's slices are stuck on, and what is done about each.
@@ -51,14 +45,7 @@ final class Failures {
   /** The longest that a message which keeps ending its handler waits for its lane's backlog. */
   private static final long MOST_YIELD_NANOS = 30 * Clock.SECOND;
 
-  /** A worker's call that timed out had messages of this range, all of them below an offset. */
-  private record TimedOut(long worker, Range range, boolean replayed, long below) {
-    boolean isAheadOf(SliceSender sender) {
-      return range.overlaps(sender.range)
-          && sender.nextOffset() < below
-          && replayed == sender instanceof ReplaySender;
-    }
-  }
+  final Removals removals;
 
   private final LeaderContext context;
   private final GroupLane groupLane;
@@ -69,7 +56,8 @@ final class Failures {
   /** At most one for each slice, and some that have since been handled. */
   private final List<FailingMessage> failing = new ArrayList<>();
 
-  private final List<TimedOut> timedOut = new ArrayList<>();
+  private final TimedOutCalls timedOut;
+  private long tellFollowersAt;
 
   /** The senders that were recalled to isolate a message, and its offset. */
   private final Map<SliceSender, Long> isolating = new LinkedHashMap<>();
@@ -85,6 +73,8 @@ final class Failures {
     this.groupLane = groupLane;
     this.slices = slices;
     this.deadLetters = deadLetters;
+    this.removals = new Removals(context, groupLane, slices, deadLetters, this::find, this::forget);
+    this.timedOut = new TimedOutCalls(groupLane, slices);
   }
 
   private Optional<FailingMessage> of(SliceSender sender) {
@@ -99,7 +89,7 @@ final class Failures {
   void onReturn(SliceSender sender, Request.Return returned) {
     sender.onReturn(returned);
     if (returned.timedOutBelow() > sender.nextOffset()) {
-      onTimeout(sender, returned.timedOutBelow());
+      timedOut.add(sender, returned.timedOutBelow(), context.nanos());
       of(sender).ifPresent(it -> it.onAbandoned(sender, returned.timedOutBelow()));
     }
     if (sender.successors().isEmpty()) {
@@ -109,19 +99,7 @@ final class Failures {
 
   /** Whether a call that may have held the sender's next message has timed out on its worker. */
   boolean hasTimedOut(SliceSender sender) {
-    return workersOfBatchesAhead(sender).contains(sender.worker);
-  }
-
-  /** The sender was returned after a timeout, which does not say which message of a batch hung. */
-  private void onTimeout(SliceSender sender, long below) {
-    timedOut.removeIf(
-        it -> isReplacedBy(it, sender) || slices.senders().stream().noneMatch(it::isAheadOf));
-    timedOut.add(new TimedOut(sender.worker, sender.range, sender instanceof ReplaySender, below));
-  }
-
-  private boolean isReplacedBy(TimedOut earlier, SliceSender sender) {
-    return earlier.range.equals(sender.range)
-        && (earlier.worker == sender.worker || groupLane.members().member(earlier.worker) == null);
+    return timedOut.workersAheadOf(sender).containsKey(sender.worker);
   }
 
   /**
@@ -143,26 +121,18 @@ final class Failures {
 
   /** Below this offset, the sender's messages must each have a call of their own. */
   long aloneBelow(SliceSender sender) {
-    return timedOut.stream()
-        .filter(it -> it.isAheadOf(sender))
-        .mapToLong(TimedOut::below)
-        .max()
-        .orElse(0);
+    return timedOut.aloneBelow(sender);
   }
 
   /**
    * Whether the sender's next message has hung at least two workers and half of the group, and so
    * is sent to no other until one of those recovers or is replaced. One proves nothing against it.
-   * Or whether it would end its worker's handler before other sub-keys have had their turn.
+   * Or whether it would end its worker or its handler before other sub-keys have had their turn.
    */
   boolean isHeldBack(SliceSender sender) {
     return !failing.isEmpty()
         && of(sender)
-            .filter(
-                it ->
-                    areEnoughHung(it.hungWorkers)
-                        || hidesAHungMessage(sender)
-                        || yields(sender, it))
+            .filter(it -> mustSpareWorkers(it) || hidesAHungMessage(sender) || yields(sender, it))
             .isPresent();
   }
 
@@ -188,21 +158,31 @@ final class Failures {
 
   /** Workers report no message behind a failing one, so the slice waits until that is isolated. */
   private boolean hidesAHungMessage(SliceSender sender) {
-    return sender.range.width() > 1 && areEnoughHung(workersOfBatchesAhead(sender));
+    return sender.range.width() > 1 && areEnoughHung(hungInBatchesAhead(sender).keySet());
   }
 
-  private boolean areEnoughHung(Collection<Long> workers) {
-    long hung =
-        workers.stream()
-            .distinct()
-            .map(groupLane.members()::member)
-            .filter(it -> isConnected(it, context.nanos()) && !it.status().taking())
-            .count();
-    return hung >= Math.max(2, groupLane.members().live().size());
+  /** Those that are still hung, or have stopped and not been replaced; and since when. */
+  private Map<Long, Long> hungInBatchesAhead(SliceSender sender) {
+    GroupMembers members = groupLane.members();
+    Map<Long, Long> hung = timedOut.workersAheadOf(sender);
+    hung.entrySet()
+        .removeIf(
+            it -> members.isTaking(it.getKey()) || members.hasReplaced(it.getKey(), it.getValue()));
+    return hung;
   }
 
-  private static boolean isConnected(Member member, long now) {
-    return member != null && member.isConnected(now);
+  private boolean mustSpareWorkers(FailingMessage message) {
+    GroupMembers members = groupLane.members();
+    message.stopped.review(members, context.nanos());
+    Set<Long> hung = new HashSet<>(message.stopped.missing(members));
+    message.hungWorkers.stream()
+        .filter(it -> members.isConnected(it) && !members.isTaking(it))
+        .forEach(hung::add);
+    return message.stopped.isPaused(context.nanos()) || areEnoughHung(hung);
+  }
+
+  private boolean areEnoughHung(Set<Long> workers) {
+    return workers.size() >= Math.max(2, groupLane.members().live().size());
   }
 
   /** Lets the rest of a slice go on without a message that is held back. */
@@ -269,14 +249,18 @@ final class Failures {
     prune();
     FailingMessage message = of(sender).orElse(null);
     if (message == null) {
-      message = new FailingMessage(sender, failure, context.nanos());
+      message = new FailingMessage(sender, subKey.position(), failure, context.nanos());
       failing.add(message);
     }
     message.update(sender, failure, context.nanos());
     if (failure.error().equals(Failure.TIMEOUT)) {
       message.hungWorkers.add(sender.worker);
-      message.hungWorkers.addAll(workersOfBatchesAhead(sender));
-      message.hungWorkers.forEach(worker -> registry.onHung(toHung(sender, worker)));
+      message.hungWorkers.addAll(timedOut.workersAheadOf(sender).keySet());
+      message.stopped.onHung(sender.worker, context.nanos());
+      hungInBatchesAhead(sender).forEach(message.stopped::onHung);
+      for (long worker : message.hungWorkers) {
+        registry.onHung(toHung(message, worker));
+      }
     }
     if (sender.isActive() && sender.member() != null) {
       Optional<Long> key = report.failingKey().filter(position -> mayIsolateKey(sender, position));
@@ -288,14 +272,62 @@ final class Failures {
     }
   }
 
-  private PeerMessage.Hung toHung(SliceSender sender, long worker) {
-    FailingMessage it = of(sender).orElseThrow();
+  /**
+   * The slice is about to be replaced. Copiers are left out: they never look at a message, and
+   * report progress only as they commit.
+   */
+  void onVacant(SliceSender sender) {
+    long below = sender.lease.lostBelow();
+    if (below > sender.nextOffset() && !groupLane.group.mayBeOfCopiers()) {
+      groupLane.lostWorkers.add(sender.place(), below);
+      sender.steps.aloneAt(sender.nextOffset()).ifPresent(message -> onLostWith(sender, message));
+    }
+  }
+
+  private void onLostWith(SliceSender sender, DeadLetterRecord.Item alone) {
+    FailingMessage message = of(sender).orElse(null);
+    boolean wasOutlived = message != null && message.wasReportedUnder(sender);
+    int blame =
+        wasOutlived ? 0 : groupLane.lostWorkers.blameOf(sender.place(), alone.position()) + 1;
+    groupLane.lostWorkers.setBlame(sender.place(), alone.position(), blame);
+    if (blame >= LostWorkers.TO_BE_STUCK) {
+      context.mark("group.worker_killed");
+      int attempts = Math.max(blame, attemptsOf(sender) + 1);
+      var failure =
+          new Failure(alone.offset(), alone.id(), alone.subKey(), attempts, 0, Failure.CRASH);
+      if (message == null) {
+        message = new FailingMessage(sender, alone.position(), failure, context.nanos());
+        failing.add(message);
+      }
+      message.update(sender, failure, context.nanos());
+      message.stopped.onKilled(context.nanos(), context.node().host().random());
+    }
+  }
+
+  void tick() {
+    if (groupLane.lostWorkers.areAny()) {
+      groupLane.lostWorkers.forgetWhatIsPassedBy(slices.places());
+    }
+    if (!failing.isEmpty() && context.nanos() >= tellFollowersAt) {
+      tellFollowersAt = context.nanos() + Casualties.REPEAT_NANOS;
+      prune();
+      for (FailingMessage it : failing) {
+        it.stopped.missing(groupLane.members()).forEach(gone -> registry.tell(toHung(it, gone)));
+        if (it.stopped.haveAnyEnded()) {
+          registry.tell(toHung(it, Casualties.UNNAMED));
+        }
+      }
+    }
+  }
+
+  private PeerMessage.Hung toHung(FailingMessage it, long worker) {
     return new PeerMessage.Hung(
         groupLane.group, worker, groupLane.lane.id(), it.replayed, it.position, it.failure);
   }
 
   /** What an earlier leader had found, unless the group has passed that message since. */
-  void inherit(PeerMessage.Hung hung) {
+  void inherit(Casualties.News news) {
+    PeerMessage.Hung hung = news.hung();
     SliceSender sender = slices.senderAt(hung.position());
     Failure it = hung.failure();
     // A slice stays at a message that has been parked, until a worker passes it.
@@ -306,15 +338,19 @@ final class Failures {
       if (of(sender).isEmpty()) {
         var uncounted =
             new Failure(it.offset(), it.id(), it.subKey(), it.attempts(), 0, it.error());
-        failing.add(new FailingMessage(sender, uncounted, context.nanos()));
+        failing.add(new FailingMessage(sender, hung.position(), uncounted, context.nanos()));
       }
-      of(sender).orElseThrow().hungWorkers.add(hung.worker());
+      FailingMessage message = of(sender).orElseThrow();
+      if (hung.worker() != Casualties.UNNAMED) {
+        message.hungWorkers.add(hung.worker());
+        message.stopped.onHung(hung.worker(), news.at());
+      } else if (it.error().equals(Failure.CRASH)) {
+        message.stopped.inherit(it.attempts() - LostWorkers.TO_BE_STUCK + 1);
+        groupLane.lostWorkers.inherit(sender.place(), hung.position());
+      } else {
+        message.stopped.inherit(it.attempts());
+      }
     }
-  }
-
-  /** Those that have hung in a batch which may have held the sender's next message. */
-  private List<Long> workersOfBatchesAhead(SliceSender sender) {
-    return timedOut.stream().filter(it -> it.isAheadOf(sender)).map(TimedOut::worker).toList();
   }
 
   private boolean mayIsolateKey(SliceSender sender, long position) {
@@ -350,7 +386,7 @@ final class Failures {
     if (used
         && (message.rejecters.size() > 1 || believedAlone)
         && deadLetters.obstacleTo(message.failure.subKey()).isEmpty()) {
-      park(sender, message.failure, "the group's policy", _ -> {});
+      removals.park(sender, message.failure, "the group's policy", _ -> {});
     } else if (message.failure.attempts() - message.earlierAttempts < ATTEMPTS_PER_WORKER) {
       return;
     } else if ((!workerAtFault || groupLane.mayPass()) && mayIsolate(sender)) {
@@ -378,81 +414,14 @@ final class Failures {
             .isPresent();
   }
 
-  void skip(MessageId id, Consumer<Result> done) {
-    withStuck(
-        id,
-        done,
-        (sender, failure) ->
-            passOver(
-                sender, failure, sender::skipping, "group.skipped", "an operator skipped", done));
-  }
-
-  void deadLetter(MessageId id, Consumer<Result> done) {
-    withStuck(
-        id,
-        done,
-        (sender, failure) ->
-            deadLetters
-                .obstacleTo(failure.subKey())
-                .ifPresentOrElse(
-                    obstacle -> done.accept(Result.Failed.of(Problem.Code.INVALID, obstacle)),
-                    () -> park(sender, failure, "an operator", done)));
-  }
-
-  private void withStuck(
-      MessageId id, Consumer<Result> done, BiConsumer<SliceSender, Failure> action) {
+  /** The message with this ID, if a slice is stuck on it. */
+  private Optional<FailingMessage> find(MessageId id) {
     prune();
-    FailingMessage message =
-        failing.stream().filter(it -> it.failure.id().equals(id)).findAny().orElse(null);
-    SliceSender sender = message == null ? null : slices.senderAt(message.position);
-    if (sender == null) {
-      done.accept(notStuck(id));
-    } else if (sender.isReplaced() || sender.amendment != null) {
-      done.accept(
-          Result.Failed.of(Problem.Code.UNAVAILABLE, "the slice of " + id + " is changing hands"));
-    } else {
-      action.accept(sender, message.failure);
-    }
+    return failing.stream().filter(it -> it.failure.id().equals(id)).findAny();
   }
 
-  private void park(SliceSender sender, Failure failure, String who, Consumer<Result> done) {
-    var park = new Parking.Park(failure.subKey(), failure.offset(), failure.error());
-    passOver(
-        sender,
-        failure,
-        reslice -> groupLane.with(reslice, park),
-        "group.parked",
-        who + " dead-lettered",
-        done);
-  }
-
-  /** Takes the slice back first, since a last attempt may be under way, and may succeed. */
-  private void passOver(
-      SliceSender sender,
-      Failure failure,
-      Function<Command.Reslice, Command> command,
-      String mark,
-      String deed,
-      Consumer<Result> done) {
-    slices.regrant(
-        sender,
-        reslice -> sender.nextOffset() == failure.offset() ? command.apply(reslice) : reslice,
-        () -> {
-          if (sender.nextOffset() == failure.offset()) {
-            failing.removeIf(it -> it.failure.id().equals(failure.id()));
-            context.mark(mark);
-            groupLane.audit(deed + " " + failure.withoutText());
-            done.accept(new Result.Done());
-          } else {
-            done.accept(notStuck(failure.id()));
-          }
-        });
-  }
-
-  private Result notStuck(MessageId id) {
-    return Result.Failed.of(
-        Problem.Code.INVALID,
-        "the group is not stuck on " + id + " in lane " + groupLane.lane.id());
+  private void forget(MessageId id) {
+    failing.removeIf(it -> it.failure.id().equals(id));
   }
 
   List<NodeReport.OfStuck> report() {

@@ -28,6 +28,7 @@ final class GroupLane {
   private static final Logger LOG = LoggerFactory.getLogger(GroupLane.class);
 
   final EarlierAttempts attempts = new EarlierAttempts();
+  final LostWorkers lostWorkers = new LostWorkers();
   final Lane lane;
   final GroupInfo group;
   final PageReader reader;

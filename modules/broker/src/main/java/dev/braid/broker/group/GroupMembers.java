@@ -42,6 +42,7 @@ public final class GroupMembers {
   private double size;
   private boolean anySucceeds;
   private long refreshAt;
+  private long lastJoinAt = Long.MIN_VALUE;
 
   // The last worker that was heard at work, and the span of its statuses with no other's between.
   private long lastWorker;
@@ -58,6 +59,7 @@ public final class GroupMembers {
     long now = clock.nanos();
     Member member = members.get(status.worker());
     double before = member == null ? 0 : availableWeightOf(member, now);
+    lastJoinAt = member == null && status.taking() ? now : lastJoinAt;
     member = members.computeIfAbsent(status.worker(), id -> new Member(lateness));
     byId.put(status.worker(), member);
     member.hear(client, status, nodes, now);
@@ -96,6 +98,20 @@ public final class GroupMembers {
   /** Null if it has not been heard from lately. */
   public Member member(long worker) {
     return byId.get(worker);
+  }
+
+  boolean isConnected(long worker) {
+    Member member = member(worker);
+    return member != null && member.isConnected(clock.nanos());
+  }
+
+  boolean isTaking(long worker) {
+    return isConnected(worker) && member(worker).status().taking();
+  }
+
+  /** Whether a worker has gone, and another has joined since a time. */
+  boolean hasReplaced(long worker, long since) {
+    return !isConnected(worker) && lastJoinAt > since;
   }
 
   Collection<Member> members() {

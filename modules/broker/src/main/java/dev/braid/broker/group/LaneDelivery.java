@@ -393,6 +393,7 @@ final class LaneDelivery implements Slices, SliceOwner, BacklogReader.Owner {
     if (sender.isReplaced()) {
       return;
     } else if (!sender.successors().isEmpty() && sender.isVacant()) {
+      failures.onVacant(sender);
       reslice(
           List.of(sender),
           sender.successors().stream().flatMap(it -> succeed(sender, it)).toList());

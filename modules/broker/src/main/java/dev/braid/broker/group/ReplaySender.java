@@ -11,6 +11,7 @@ import dev.braid.protocol.model.ParkedSubKey;
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.wire.Reply;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The sender of a slice that replays a released sub-key's dead letters, one page at a time.
@@ -33,6 +34,9 @@ final class ReplaySender extends SliceSender {
 
   /** The page that the worker is at; or null. */
   private Page page;
+
+  /** Where the part of it ends that was last sent. */
+  private long sentBelow;
 
   private Client sentTo;
   private long sentAt;
@@ -121,11 +125,21 @@ final class ReplaySender extends SliceSender {
           () -> {});
     } else if (page == null && replayed < parked.letters()) {
       reader.seek(parked, replayed, this::onFound);
-    } else if (page != null && announce() && isDueToSend() && !delivery.isHeldBack(this)) {
-      sentTo = member().client();
-      sentAt = context.nanos();
-      sentTo.send(new Reply.Deliver(grant, page, true));
+    } else if (page != null && announce() && !delivery.isHeldBack(this)) {
+      Optional<Page> next =
+          groupLane.lostWorkers.isSuspect(place())
+              ? steps.next(page, place(), member())
+              : Optional.of(page);
+      next.filter(this::isDueToSend).ifPresent(this::send);
     }
+  }
+
+  private void send(Page next) {
+    sentBelow = next.to();
+    lease.onSent(sentBelow);
+    sentTo = member().client();
+    sentAt = context.nanos();
+    sentTo.send(new Reply.Deliver(grant, next, true));
   }
 
   /**
@@ -183,8 +197,9 @@ final class ReplaySender extends SliceSender {
     pump();
   }
 
-  private boolean isDueToSend() {
+  private boolean isDueToSend(Page next) {
     return sentTo != member().client()
-        || (received < page.to() && context.nanos() - sentAt > RESEND_NANOS);
+        || sentBelow < next.to()
+        || (received < next.to() && context.nanos() - sentAt > RESEND_NANOS);
   }
 }

@@ -23,6 +23,8 @@ record SharedScan(List<SliceSender> senders, double messageBytes) {
   /** Workers that have waited for a slice to draw level take a while to fill up again. */
   private static final long SETTLE_NANOS = Clock.SECOND;
 
+  private static final long PAUSING_NANOS = 60 * Clock.MILLISECOND;
+
   /** A slice this many times lighter than another is quiet, and must not wait for it. */
   private static final int LIGHTER = 4;
 
@@ -38,7 +40,8 @@ record SharedScan(List<SliceSender> senders, double messageBytes) {
   private static final double MANY = 0.25;
 
   static List<SharedScan> of(List<SliceSender> senders, double messageBytes) {
-    List<SliceSender> rest = new ArrayList<>(those(senders, sender -> !sender.isStuck()));
+    List<SliceSender> rest =
+        new ArrayList<>(those(senders, sender -> !sender.hasStoodFor(SliceSender.STUCK_NANOS)));
     rest.sort(Comparator.comparingLong(SharedScan::party).thenComparingLong(SliceSender::sent));
     List<SharedScan> sharedScans = new ArrayList<>();
     while (!rest.isEmpty()) {
@@ -91,7 +94,8 @@ record SharedScan(List<SliceSender> senders, double messageBytes) {
     }
     if (scans >= MOST_SCANS
         || senders.stream()
-            .anyMatch(sender -> sender.isPausing() || now - sender.waitedAt < SETTLE_NANOS)
+            .anyMatch(
+                sender -> sender.hasStoodFor(PAUSING_NANOS) || now - sender.waitedAt < SETTLE_NANOS)
         || hindmost().stream()
             .allMatch(sender -> sender.hasRoom() || sender.credit.isInSlowStart(now))
         || those(senders, SharedScan::isStarved).size() < MANY * senders.size()) {

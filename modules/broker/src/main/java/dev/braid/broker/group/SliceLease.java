@@ -18,6 +18,9 @@ final class SliceLease {
   /** 0 if it has never been leased, or has been returned. */
   private long heldUntil;
 
+  /** The offset after all that its worker has been sent, as that numbers them. */
+  private long sentBelow;
+
   /** The time of the last {@link #watch}. Only that lets it run out. */
   private long watchedAt;
 
@@ -64,6 +67,15 @@ final class SliceLease {
 
   boolean isSent() {
     return stamp != 0;
+  }
+
+  void onSent(long to) {
+    sentBelow = Math.max(sentBelow, to);
+  }
+
+  /** Once it has ended: the offset below which its worker had messages, if that fell silent. */
+  long lostBelow() {
+    return heldUntil == 0 ? 0 : sentBelow;
   }
 
   void onNewConnection() {

@@ -33,9 +33,8 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   /** A message that others have overtaken is stuck once it has held up progress for this long. */
   private static final long STRAGGLER_NANOS = 500 * Clock.MILLISECOND;
 
-  // How long it may have pages and consume nothing.
-  private static final long PAUSING_NANOS = 60 * Clock.MILLISECOND;
-  private static final long STUCK_NANOS = 100 * Clock.MILLISECOND;
+  /** How long it may have pages and consume nothing. */
+  static final long STUCK_NANOS = 100 * Clock.MILLISECOND;
 
   final long grant;
   final Range range;
@@ -49,10 +48,11 @@ sealed class SliceSender permits ReplaySender, HeldSender {
 
   final ShareEstimate share;
   final ReportCheck reports;
-  private final SliceLease lease;
+  final SliceLease lease;
   private final Handover handover = new Handover();
   private final Revocation revocation = new Revocation();
   final ResendTimer resendTimer = new ResendTimer();
+  final Steps steps;
 
   /** The highest offset that has been proposed as its progress. */
   private long committed;
@@ -120,6 +120,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     this.committed = handled;
     this.consumed = handled;
     this.reports = new ReportCheck(groupLane.lane, inherited);
+    this.steps = new Steps(context, groupLane, this::pump);
     this.lease =
         new SliceLease(groupLane.members().lateness, inherited && worker != 0, context.nanos());
   }
@@ -262,6 +263,10 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     return handled;
   }
 
+  Place place() {
+    return new Place(range, this instanceof ReplaySender, nextOffset());
+  }
+
   /** The reslice that ends it, changed so as to pass over that message. */
   Command skipping(Command.Reslice reslice) {
     return reslice.notBelow(handled + 1);
@@ -356,6 +361,10 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     }
     long limit = delivery.limit();
     credit.setLimit(member().status().creditBytes());
+    if (groupLane.lostWorkers.isSuspect(place())) {
+      steps.nextBelow(limit, sent, place(), member()).ifPresent(this::deliver);
+      return;
+    }
     PageReader reader = groupLane.reader;
     while (scanned() < limit && reader.isInMemory(groupLane.lane, scanned())) {
       if (!hasRoom()) {
@@ -363,7 +372,12 @@ sealed class SliceSender permits ReplaySender, HeldSender {
       }
       var request =
           new PageRequest(
-              groupLane.lane.id(), List.of(range), sent, limit, groupLane.sinceMillis, pageBytes());
+              groupLane.lane.id(),
+              List.of(range),
+              sent,
+              limit,
+              groupLane.sinceMillis,
+              credit.pageBytes(context.nanos()));
       Pages pages = reader.fromMemory(groupLane.lane, request, scanned());
       share.count(pages.messages(), pages.to() - scanned());
       if (pages.messages() > 0) {
@@ -412,7 +426,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
   }
 
   private void deliver(Page page) {
-    boolean urgent = delivery.isWaitedOn() && page.to() == delivery.limit();
+    boolean urgent = steps.isAt(page) || (delivery.isWaitedOn() && page.to() == delivery.limit());
     urgedAt = urgent ? page.to() : urgedAt;
     client.send(
         new Reply.Deliver(
@@ -428,6 +442,7 @@ sealed class SliceSender permits ReplaySender, HeldSender {
       consumedAt = consumed == sent ? context.nanos() : consumedAt;
       sent = to;
       reports.onSent(to);
+      lease.onSent(to);
       credit.spend(to, bytes, context.nanos());
     }
   }
@@ -441,27 +456,11 @@ sealed class SliceSender permits ReplaySender, HeldSender {
     return behind && isActive() && sent < delivery.limit();
   }
 
-  /** A page is sent while any credit is left, so its size bounds the overrun. */
-  int pageBytes() {
-    return Math.clamp(
-        Math.min(credit.limitBytes() / 2, credit.windowBytes(context.nanos())),
-        1,
-        PageRequest.PAGE_BYTES);
-  }
-
   boolean hasRoom() {
     return credit.hasRoom(context.nanos()) && client.isWritable();
   }
 
-  boolean isPausing() {
-    return hasStoodFor(PAUSING_NANOS);
-  }
-
-  boolean isStuck() {
-    return hasStoodFor(STUCK_NANOS);
-  }
-
-  private boolean hasStoodFor(long nanos) {
+  boolean hasStoodFor(long nanos) {
     return !hasRoom() && reads == 0 && context.nanos() - consumedAt > nanos;
   }
 

@@ -16,6 +16,10 @@ interface Slices {
   /** In the order of their ranges. */
   List<SliceSender> senders();
 
+  default List<Place> places() {
+    return senders().stream().map(SliceSender::place).toList();
+  }
+
   SliceSender senderAt(long position);
 
   /**

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The workers that report to this node, by group. Each of its loops has one, which hears every
@@ -32,6 +33,7 @@ public final class WorkerRegistry {
   final Lateness lateness;
   private final LogContext node;
   private final long startedAt;
+  private final Casualties casualties = new Casualties();
 
   /** Only one of a node's does. */
   private final boolean answers;
@@ -151,23 +153,36 @@ public final class WorkerRegistry {
   }
 
   public void onHung(PeerMessage.Hung hung) {
-    Member member = members(hung.group()).member(hung.worker());
-    if (member != null) {
-      member.hungOn.put(Ids.logOf(hung.lane()), hung);
+    GroupMembers members = members(hung.group());
+    if (members.isConnected(hung.worker())) {
+      members.member(hung.worker()).hungOn.put(Ids.logOf(hung.lane()), hung);
+    } else {
+      casualties.add(hung, node.nanos());
     }
   }
 
-  List<PeerMessage.Hung> hungIn(int log) {
-    return groups.values().stream()
-        .flatMap(it -> it.values().stream())
-        .flatMap(members -> members.members().stream())
-        .map(member -> member.hungOn.get(log))
-        .filter(Objects::nonNull)
+  /** Of a worker that has gone. This node may be the next leader too. */
+  void tell(PeerMessage.Hung hung) {
+    onHung(hung);
+    tellFollowers(Ids.logOf(hung.lane()), hung);
+  }
+
+  List<Casualties.News> hungIn(int log) {
+    Stream<Casualties.News> ofMembers =
+        groups.values().stream()
+            .flatMap(it -> it.values().stream())
+            .flatMap(members -> members.members().stream())
+            .map(member -> member.hungOn.get(log))
+            .filter(Objects::nonNull)
+            .map(hung -> new Casualties.News(hung, node.nanos()));
+    return Stream.concat(
+            ofMembers, casualties.all().stream().filter(it -> Ids.logOf(it.hung().lane()) == log))
         .toList();
   }
 
   public void tick(long clientWaitNanos) {
     lateness.tick(clientWaitNanos);
+    casualties.tick(node.nanos());
     forgetDeletedGroups();
   }
 

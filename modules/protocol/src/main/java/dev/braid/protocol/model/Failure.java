@@ -19,6 +19,9 @@ public record Failure(
   /** The error of a call that has outlasted the handler timeout. */
   public static final String TIMEOUT = "timeout: the handler has not returned";
 
+  /** The error of a message that its leader blames for the loss of several workers. */
+  public static final String CRASH = "crash: workers keep dying while they have this message";
+
   /** The name of an exception's class, in any client's language. A number is no part of one. */
   private static final Pattern KIND =
       Pattern.compile("(?![^:]*\\d{4})(?:[A-Za-z_][\\w.$]*(?=:)|[\\w.$]*(?:Exception|Error)$)");
@@ -35,7 +38,9 @@ public record Failure(
 
   /** For logs, and for those who may not consume: an error's text may quote a message. */
   public static String withoutText(String error) {
-    return error.isEmpty() || error.equals(TIMEOUT) ? error : kindOf(error) + ": (text withheld)";
+    return error.isEmpty() || error.equals(TIMEOUT) || error.equals(CRASH)
+        ? error
+        : kindOf(error) + ": (text withheld)";
   }
 
   public Failure withoutText() {

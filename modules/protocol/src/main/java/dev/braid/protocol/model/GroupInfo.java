@@ -70,6 +70,14 @@ public record GroupInfo(
     return settings.strict() ? Range.ALL : child.range();
   }
 
+  /** Whether it has the name and the settings of an archive's, a mirror's or partitions' group. */
+  public boolean mayBeOfCopiers() {
+    return name.equals(Partitioning.COPIERS)
+        || (!settings.strict()
+            && deadLetters.isEmpty()
+            && name.matches("(archive|mirror)-[0-9a-f]{8}"));
+  }
+
   public boolean isOvertaken() {
     return hold.overtaken();
   }

@@ -188,6 +188,12 @@ public final class SimWorker {
     handler.onStopped(Optional.empty());
   }
 
+  /** Its process ends, which closes its connections. */
+  public void kill() {
+    machine.kill();
+    handler.onStopped(Optional.empty());
+  }
+
   /** Every call of its handler that returned, redeliveries too. */
   public List<Sent> handled() {
     return handled;

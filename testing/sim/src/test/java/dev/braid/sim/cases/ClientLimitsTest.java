@@ -4,7 +4,6 @@ import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.TopicSettings;
@@ -25,22 +24,28 @@ class ClientLimitsTest {
   @ParameterizedTest(name = "the call takes {0} s")
   @ValueSource(ints = {20, 36_000})
   void oneMessageThatHangsItsHandlerStopsNoOtherKey(int seconds) {
-    hangOneMessage(4, seconds);
-  }
-
-  /** The second worker must be tried, since the first may have been at fault. */
-  @Test
-  @KnownBug(value = "hung-call-takes-every-worker", failure = "of 100 other keys' messages")
-  void aHungMessageStopsNoOtherKeyOfTwoWorkers() {
-    hangOneMessage(2, 36_000);
-  }
-
-  private static void hangOneMessage(int workers, int seconds) {
     Shop shop = Shop.byHand(3, 8);
-    Crew ledger = shop.ledger(workers, MILLISECOND);
-    for (SimWorker worker : ledger.workers) {
-      worker.delaying(it -> it.message().key().equals("buggy") ? seconds * SECOND : 0);
-    }
+    Crew ledger = shop.ledger(4, MILLISECOND);
+    ledger.workers.forEach(worker -> hang(worker, seconds));
+    sendOneThatHangs(shop, ledger);
+  }
+
+  /** The second worker must be tried, since the first may have been at fault. Both then stop. */
+  @Test
+  void aHungMessageStopsNoOtherKeyOfTwoWorkers() {
+    Shop shop = Shop.byHand(3, 8);
+    Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);
+    var _ = new Supervisor(shop, ledger, 2, SimWorker.ONE_AT_A_TIME, it -> hang(it, 36_000));
+    sendOneThatHangs(shop, ledger);
+  }
+
+  private static void hang(SimWorker worker, int seconds) {
+    worker
+        .costing(MILLISECOND)
+        .delaying(it -> it.message().key().equals("buggy") ? seconds * SECOND : 0);
+  }
+
+  private static void sendOneThatHangs(Shop shop, Crew ledger) {
     shop.producers.getFirst().send("buggy", "order");
     shop.run(200);
     Traffic others = shop.everyone().burst(100);

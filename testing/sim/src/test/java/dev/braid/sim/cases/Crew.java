@@ -40,21 +40,25 @@ final class Crew {
 
   Crew hire(int count, HandlerLimits limits, long callNanos, long costNanos) {
     for (int i = 0; i < count; i++) {
-      workers.add(
-          cluster
-              .worker(group, limits)
-              .costing(costNanos)
-              .costingPerCall(callNanos)
-              .accepting(delivery -> !throwsOn.test(delivery))
-              .throwing(
-                  _ ->
-                      blamesMessage
-                          ? new PoisonMessageException("rejected")
-                          : new Exception("rejected"))
-              .observedBy(delivery -> handledAt.putIfAbsent(delivery.id(), cluster.world().now())));
+      start(limits).costing(costNanos).costingPerCall(callNanos);
     }
     cluster.world().runFor(SECOND / 4);
     return this;
+  }
+
+  /** Returns at once. */
+  SimWorker start(HandlerLimits limits) {
+    workers.add(
+        cluster
+            .worker(group, limits)
+            .accepting(delivery -> !throwsOn.test(delivery))
+            .throwing(
+                _ ->
+                    blamesMessage
+                        ? new PoisonMessageException("rejected")
+                        : new Exception("rejected"))
+            .observedBy(delivery -> handledAt.putIfAbsent(delivery.id(), cluster.world().now())));
+    return workers.getLast();
   }
 
   void throwOn(Predicate<Delivery> test) {

@@ -165,7 +165,6 @@ class SlowFailuresTest {
   }
 
   @Test
-  @KnownBug(value = "message-kills-its-worker", failure = "stuck messages")
   void aMessageThatKillsItsWorkersIsReported() {
     Shop shop = Shop.byHand(3, 1);
     Crew ledger = shop.crew("ledger", GroupSettings.DEFAULT);

@@ -45,6 +45,15 @@ public final class WorkerCore implements Link.Listener {
   /** A node answers within this time even if it has no lease to renew. */
   private static final long IDLE_LINK_NANOS = Limits.LEASE_NANOS + IDLE_STATUS_NANOS;
 
+  /** A worker that can begin no call gives up after this long, or its timeout if that is longer. */
+  private static final long HUNG_NANOS = 60 * Clock.SECOND;
+
+  private static final Problem HUNG =
+      new Problem(
+          Problem.Code.UNAVAILABLE,
+          "the worker has stopped, because its calls have all timed out and none has returned."
+              + " Restart its process. 'braid group describe' lists any message that is stuck");
+
   /** Who a worker is, and its limits. */
   public record Spec(
       long id,
@@ -109,6 +118,9 @@ public final class WorkerCore implements Link.Listener {
   private Request.Status broadcast;
   private long checkGroupAt;
 
+  /** When it last had room for a call. */
+  private long unstuckAt;
+
   public WorkerCore(Host host, Contact contact, Spec spec, Owner owner) {
     this.host = host;
     this.loop = host.loop();
@@ -156,6 +168,11 @@ public final class WorkerCore implements Link.Listener {
 
   public Optional<Joined> joined() {
     return topicId == 0 ? Optional.empty() : Optional.of(new Joined(topicId, groupFirstId));
+  }
+
+  /** Whether it is leaving, or has stopped, because its calls have hung. From its loop. */
+  public boolean hasHung() {
+    return reasonToLeave.equals(Optional.of(HUNG));
   }
 
   /** Whether a lease is overdue, so that its leader may not be hearing from this worker. */
@@ -331,6 +348,10 @@ public final class WorkerCore implements Link.Listener {
       inbox.onSlowReply();
     }
     inbox.tidy();
+    unstuckAt = inbox.isStuck() ? unstuckAt : now;
+    if (!leaving && now - unstuckAt > Math.max(HUNG_NANOS, spec.limits().timeoutNanos())) {
+      leaveFor(HUNG); // Only the end of its process can end those calls.
+    }
     Set<Integer> leaders = inbox.leaders();
     updateRoutes(leaders, now);
     Request.Status status = status();
