@@ -25,6 +25,24 @@ Format 4 cannot record a closing topic, so there the delete is refused.
 
 A count of parkings would mend only a release, and needs a format. A ticket covers every lane command, and needs none. At first each command voided all outstanding tickets of its topic. Forty splits at once then kept asking again, and `GreedyOwnerTest` failed. Now they run in the order of their tickets. At first they recorded no outcome, which [brought back an old bug](bugs/done-skip-is-refused.md).
 
+## Changes of leader
+
+Nodes hand logs over whenever their machine is crowded, so any command may meet a log with no leader, or a new one. Tests met both, and operators would too.
+
+**Reports** failed at once without the controller, because always waiting would cost seconds in every real outage. But a snapshot can tell the two apart: if most of a log's voters answer as followers, an election is under way.
+Only then does a command wait, for up to its `--timeout` (`Snapshot.awaitWhole`). That covers skips, releases and guarded deletes, which read reports first. Health and `can-stop` wait 3 s at most, since a log that stays leaderless is their answer.
+The cost is that a report takes its whole timeout when nodes answer the client and cannot reach each other.
+
+**Seals by hand** were refused by the next leader, as "may have been carried out", and a merge then stopped after one of its moves.
+
+| option | verdict |
+| --- | --- |
+| Commit the ticket with the seal | Exact, but it needs a format |
+| The leader answers "done" if the lane is sealed so | A plain second split would succeed, and an emptied lane may be retired already |
+| After a refusal that is in doubt, the admin looks for the lane's children in the directory | Chosen (`SealsByHand`). A lane is sealed once, so they show the outcome |
+
+Another's seal of just the same shape passes for one's own. The doubt stays while the controller is down. It also stays for a skip, a dead-lettering or a release: nothing that is stored tells a skip from a last attempt that succeeded.
+
 ## Every operation
 
 Each call names its cluster once it has been welcomed (`CallTest`). Only `Inspect` goes to any cluster, and its report names its own.

@@ -106,7 +106,7 @@ The next full run failed in another test, `FaultsIT`, which read health a second
 - **All 163 classes were read for that kind.** [Twelve changed, and two helpers](test-changes.md#changes-of-leader-between-two-readings).
 - **No two classes are now given the same four cores.** We infer that crowding makes leaders change, and have not measured by how much. From the recorded durations, the real classes should end after 2,500 to 2,900 s, and not 1,700. The simulations take the cycles that this frees, so the whole should take about as long. All but the simulations and models then ran with it, beside simulations at idle priority: all 169 jobs passed, in 2,182 s. No whole run has been timed with it.
 
-The readers also found these in the product, and nobody has shown them by a run:
+The readers also found these in the product. Both have since been [mended](commands.md#changes-of-leader):
 
 - A command that reads a snapshot fails at once while the controller changes leaders, whatever its `--timeout`. Waiting would cost 3 s in every real outage.
 - A split or move by hand that is sent again across a change of leader is refused as "may have been carried out", and `mergeLanes` then stops halfway. `PartitionsIT`, `OutboxRelayIT`, `GroupsUnderFaultsIT` and a few others are exposed to that for about one commit's time in each seal.

@@ -24,4 +24,4 @@ A leader tells its followers only of a message that it has listed. So a change o
 
 ## Test
 
-`SlowFailuresTest.aMessageThatKillsItsWorkersIsReported`, `DeadlyMessageTest`, and [its script](../../testing/repro/groups/message-kills-its-worker.sh).
+`SlowFailuresTest.aMessageThatKillsItsWorkersIsReported`, `DeadlyMessageTest`, and [its script](../../testing/repro/gateways/message-kills-its-worker).

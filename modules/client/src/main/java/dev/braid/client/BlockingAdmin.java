@@ -8,13 +8,11 @@ import dev.braid.client.core.Call;
 import dev.braid.client.core.Contact;
 import dev.braid.client.core.Founder;
 import dev.braid.client.core.IdleLinks;
-import dev.braid.protocol.Limits;
 import dev.braid.protocol.model.Address;
 import dev.braid.protocol.model.ClusterView;
 import dev.braid.protocol.model.GroupSettings;
 import dev.braid.protocol.model.Ids;
 import dev.braid.protocol.model.LaneExtent;
-import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.LogInfo;
 import dev.braid.protocol.model.LogState;
 import dev.braid.protocol.model.MessageId;
@@ -36,7 +34,6 @@ import dev.braid.protocol.wire.Result;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +57,7 @@ final class BlockingAdmin implements Admin {
   private final Host host;
   private final Contact contact;
   private final Duration timeout;
+  private final SealsByHand seals;
 
   /** Those under way, which whoever stops the loop must end. */
   private final Set<Consumer<Result>> operations;
@@ -69,6 +67,7 @@ final class BlockingAdmin implements Admin {
     this.host = host;
     this.contact = contact;
     this.timeout = timeout;
+    this.seals = new SealsByHand(it -> await(start(contact, it, timeout)), this::cluster, timeout);
   }
 
   @Override
@@ -239,46 +238,12 @@ final class BlockingAdmin implements Admin {
 
   @Override
   public void splitLane(long lane, int ways) {
-    call(new Operation.SplitLane(lane, ways), Result.Done.class);
+    seals.split(lane, ways);
   }
 
   @Override
   public void mergeLanes(List<Long> lanes) {
-    if (lanes.size() < 2 || lanes.size() > Limits.MERGE_LANES || !areAdjacent(lanes)) {
-      throw new BraidException(
-          new Problem(
-              Problem.Code.INVALID,
-              "a merge needs 2 to "
-                  + Limits.MERGE_LANES
-                  + " adjacent open lanes of one starting lane, in range order"));
-    }
-    int log = Ids.logOf(lanes.get(0));
-    List<Long> others =
-        lanes.stream()
-            .skip(1)
-            .map(
-                lane ->
-                    Ids.logOf(lane) == log
-                        ? lane
-                        : call(new Operation.MoveLane(lane, log), Result.Moved.class).child())
-            .toList();
-    call(new Operation.MergeLanes(lanes.get(0), others), Result.Done.class);
-  }
-
-  /** Checked first, so that a merge that cannot be done moves nothing. */
-  private boolean areAdjacent(List<Long> lanes) {
-    ClusterView view = cluster();
-    return view.lanes().stream()
-        .filter(lane -> lane.id() == lanes.get(0))
-        .anyMatch(
-            first -> {
-              List<Long> family =
-                  view.openLanes(first.topic()).stream()
-                      .filter(lane -> lane.origin().root().equals(first.origin().root()))
-                      .map(LaneInfo::id)
-                      .toList();
-              return Collections.indexOfSubList(family, lanes) >= 0;
-            });
+    seals.merge(lanes);
   }
 
   @Override

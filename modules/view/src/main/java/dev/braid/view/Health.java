@@ -47,8 +47,7 @@ public record Health(
 
   /** Of the cluster that the seeds lead to, which must be the same whichever of them is asked. */
   public static Health check(Admin admin, List<Address> seeds) {
-    Snapshot now =
-        Snapshot.awaitWhole(() -> Snapshot.takeOrInspect(admin, seeds), Snapshot::hasProvedLinks);
+    Snapshot now = Snapshot.awaitSettled(() -> Snapshot.takeOrInspect(admin, seeds));
     return of(now, now.foreignAmong(seeds, admin));
   }
 

@@ -58,7 +58,7 @@ public final class Snapshot {
     this(view, reports, false);
   }
 
-  private Snapshot(ClusterView view, List<NodeReport> reports, boolean stale) {
+  Snapshot(ClusterView view, List<NodeReport> reports, boolean stale) {
     this.view = view;
     this.stale = stale;
     this.reports = reports;
@@ -136,16 +136,48 @@ public final class Snapshot {
 
   /**
    * Takes snapshots until one is whole, or for 3 s. A lane that has just opened, or a link that has
-   * not been checked lately, is in a later report.
+   * not been checked lately, is in a later report. It waits out a change of leader for up to the
+   * timeout, but not an outage.
    */
-  public static Snapshot awaitWhole(Supplier<Snapshot> take, Predicate<Snapshot> isWhole) {
+  public static Snapshot awaitWhole(
+      Supplier<Snapshot> take, Predicate<Snapshot> isWhole, Duration timeout) {
     Snapshot now = take.get();
     long began = System.nanoTime();
-    while (!now.stale && !isWhole.test(now) && System.nanoTime() - began < PATIENCE.toNanos()) {
+    while (now.mayImprove(isWhole, Duration.ofNanos(System.nanoTime() - began), timeout)) {
       LockSupport.parkNanos(POLL.toNanos());
       now = take.get();
     }
     return now;
+  }
+
+  /** The same, for a verdict on the cluster. A log that stays between leaders is part of that. */
+  public static Snapshot awaitSettled(Supplier<Snapshot> take) {
+    return awaitWhole(take, it -> it.hasProvedLinks() && !it.hasALogBetweenLeaders(), PATIENCE);
+  }
+
+  private boolean mayImprove(Predicate<Snapshot> isWhole, Duration waited, Duration timeout) {
+    boolean hasTime = waited.compareTo(timeout) < 0;
+    if (stale) {
+      return hasTime && view.log(Ids.CONTROLLER_LOG).filter(this::isBetweenLeaders).isPresent();
+    }
+    return !isWhole.test(this)
+        && (waited.compareTo(PATIENCE) < 0 || (hasTime && hasALogBetweenLeaders()));
+  }
+
+  private boolean hasALogBetweenLeaders() {
+    return view.logs().stream().anyMatch(this::isBetweenLeaders);
+  }
+
+  /** Whether it has no leader, though enough of its voters are at work to elect one. */
+  private boolean isBetweenLeaders(LogInfo log) {
+    long atWork =
+        log.voters().stream()
+            .flatMap(voter -> report(voter.node()).stream())
+            .flatMap(report -> report.replicas().stream())
+            .filter(it -> it.log() == log.id())
+            .filter(it -> it.role() == Role.FOLLOWER || it.role() == Role.LEADER)
+            .count();
+    return leader(log.id()).isEmpty() && 2 * atWork > log.voters().size();
   }
 
   /** Whether a node has not just reached another with which it shares a log. */
@@ -159,7 +191,7 @@ public final class Snapshot {
   }
 
   /** Whether the nodes that answered have just reached each other, where they share a log. */
-  public boolean hasProvedLinks() {
+  boolean hasProvedLinks() {
     return view.logs().stream()
         .allMatch(
             log ->

@@ -112,7 +112,7 @@ final class ArchiveCommand {
   }
 
   private static Status statusOf(Archive archive, Optional<ClusterOptions> cluster) {
-    Optional<Snapshot> snapshot = cluster.map(ClusterOptions::snapshot);
+    Optional<Snapshot> snapshot = cluster.map(it -> it.snapshotOf(null));
     Manifest newest = archive.newest();
     Manifest.Start start = newest.start();
     snapshot.ifPresent(

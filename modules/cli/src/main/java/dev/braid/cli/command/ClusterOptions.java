@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import picocli.CommandLine.Option;
 
 /** The options of a command that talks to a cluster. */
@@ -103,11 +104,12 @@ final class ClusterOptions extends Output {
     return ask(admin -> snapshotOf(admin, topic));
   }
 
-  static Snapshot snapshotOf(Admin admin, String topic) {
-    return Snapshot.awaitWhole(() -> Snapshot.take(admin), it -> !it.isPartial(it.topics(topic)));
+  Snapshot snapshotOf(Admin admin, String topic) {
+    return snapshot(admin, it -> !it.isPartial(it.topics(topic)));
   }
 
-  Snapshot snapshot() {
-    return ask(Snapshot::take);
+  /** One that passes a test; or else the last, after {@linkplain Snapshot#awaitWhole a wait}. */
+  Snapshot snapshot(Admin admin, Predicate<Snapshot> isWhole) {
+    return Snapshot.awaitWhole(() -> Snapshot.take(admin), isWhole, timeout);
   }
 }

@@ -11,10 +11,8 @@ import dev.braid.view.GroupLag;
 import dev.braid.view.Snapshot;
 import dev.braid.view.TopicRow;
 import dev.braid.view.Units;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
@@ -24,11 +22,6 @@ import picocli.CommandLine.Option;
  * that, as part of the delete. Reports are looked at first, since they can say how much is unread.
  */
 final class DeleteGuard {
-  /** A lane or a group that was made a moment ago is not yet in its leader's report. */
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
-
-  private static final Duration POLL = Duration.ofMillis(100);
-
   private record Objection(boolean certain, String text) {
     static Stream<Objection> unknown(String why) {
       return Stream.of(new Objection(false, UNREAD + why));
@@ -44,21 +37,22 @@ final class DeleteGuard {
   @Option(names = "--force", description = "Even if it has unread messages, or may have.")
   boolean force;
 
-  void deleteTopic(Admin admin, String topic) {
+  void deleteTopic(ClusterOptions cluster, Admin admin, String topic) {
     if (force) {
       admin.deleteTopic(topic);
     } else {
-      check(admin, topic, "topic " + topic, DeleteGuard::ofTopic);
+      check(cluster, admin, topic, "topic " + topic, DeleteGuard::ofTopic);
       delete("topic " + topic, () -> admin.deleteTopicIfRead(topic));
     }
   }
 
-  void deleteGroup(Admin admin, String topic, String group) {
+  void deleteGroup(ClusterOptions cluster, Admin admin, String topic, String group) {
     if (force) {
       admin.deleteGroup(topic, group);
       return;
     }
     check(
+        cluster,
         admin,
         topic,
         "group " + group,
@@ -90,21 +84,20 @@ final class DeleteGuard {
 
   private interface Judge extends BiFunction<Snapshot, TopicInfo, Stream<Objection>> {}
 
-  private static void check(Admin admin, String topic, String what, Judge judge) {
-    Optional<Objection> objection = ask(admin, topic, judge);
-    long began = System.nanoTime();
-    while (objection.isPresent()) {
-      if (objection.get().certain || System.nanoTime() - began > PATIENCE.toNanos()) {
-        throw refusal(what, objection.get().text);
-      }
-      LockSupport.parkNanos(POLL.toNanos());
-      objection = ask(admin, topic, judge);
+  /** A lane or a group that was made a moment ago is not yet in its leader's report. */
+  private static void check(
+      ClusterOptions cluster, Admin admin, String topic, String what, Judge judge) {
+    Snapshot now =
+        cluster.snapshot(
+            admin, it -> objectionIn(it, topic, judge).map(Objection::certain).orElse(true));
+    Optional<Objection> objection = objectionIn(now, topic, judge);
+    if (objection.isPresent()) {
+      throw refusal(what, objection.get().text);
     }
   }
 
   /** It has none to what does not exist: the controller answers for that. */
-  private static Optional<Objection> ask(Admin admin, String topic, Judge judge) {
-    Snapshot now = Snapshot.take(admin);
+  private static Optional<Objection> objectionIn(Snapshot now, String topic, Judge judge) {
     Stream<Objection> objections =
         now.isStale()
             ? Objection.unknown("the controller does not answer")

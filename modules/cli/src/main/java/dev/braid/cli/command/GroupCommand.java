@@ -262,7 +262,8 @@ final class GroupCommand {
       @Parameters(paramLabel = "GROUP") String group,
       @Mixin DeleteGuard guard,
       @Mixin ClusterOptions cluster) {
-    cluster.change(admin -> guard.deleteGroup(admin, topic, group), "Deleted " + group + ".");
+    cluster.change(
+        admin -> guard.deleteGroup(cluster, admin, topic, group), "Deleted " + group + ".");
   }
 
   private static Found<StuckMessage> stuck(
@@ -281,7 +282,7 @@ final class GroupCommand {
       String name,
       String otherwise,
       Function<GroupLag, Stream<T>> rows) {
-    Snapshot now = cluster.snapshot();
+    Snapshot now = cluster.snapshotOf(topic);
     GroupInfo group = now.group(topic, name);
     String absence =
         now.lacksReportsOf(now.topic(topic))

@@ -27,7 +27,7 @@ final class LaneCommand {
           int ways,
       @Mixin ClusterOptions cluster) {
     cluster.change(
-        admin -> admin.splitLane(known(admin, List.of(lane)).getFirst(), ways),
+        admin -> admin.splitLane(known(cluster, admin, List.of(lane)).getFirst(), ways),
         "Split lane " + lane + ".");
   }
 
@@ -35,13 +35,15 @@ final class LaneCommand {
   void merge(
       @Parameters(paramLabel = "LANE", arity = "2..*") List<Long> lanes,
       @Mixin ClusterOptions cluster) {
-    cluster.change(admin -> admin.mergeLanes(known(admin, lanes)), "Merged lanes " + lanes + ".");
+    cluster.change(
+        admin -> admin.mergeLanes(known(cluster, admin, lanes)), "Merged lanes " + lanes + ".");
   }
 
   /** In range order. A node would wait for a mistyped lane, in case it is about to open. */
-  private static List<Long> known(Admin admin, List<Long> lanes) {
+  private static List<Long> known(ClusterOptions cluster, Admin admin, List<Long> lanes) {
     ClusterView cached = admin.cachedCluster();
     boolean hasAll = cached.lanes().stream().map(LaneInfo::id).toList().containsAll(lanes);
-    return (hasAll ? new Snapshot(cached, List.of()) : Snapshot.take(admin)).inRangeOrder(lanes);
+    return (hasAll ? new Snapshot(cached, List.of()) : cluster.snapshot(admin, _ -> true))
+        .inRangeOrder(lanes);
   }
 }

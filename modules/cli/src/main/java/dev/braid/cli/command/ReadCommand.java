@@ -202,7 +202,9 @@ final class ReadCommand implements Callable<Integer>, Receiver {
   private GroupProgress progressOf(Admin admin, String name) {
     Snapshot now =
         Snapshot.awaitWhole(
-            () -> Snapshot.takeWithReports(admin), it -> !it.isPartial(it.topics(topic)));
+            () -> Snapshot.takeWithReports(admin),
+            it -> !it.isPartial(it.topics(topic)),
+            cluster.timeout());
     return new GroupProgress(
         admin, now, now.topic(topic), now.group(topic, name), () -> !stop.isDone());
   }

@@ -53,7 +53,7 @@ final class TopCommand implements Callable<Integer> {
 
   /** Returns what fails the command, if this screen was its last and may be old or partial. */
   private Runnable show(Admin admin, boolean isLast) {
-    Snapshot now = isLast ? ClusterOptions.snapshotOf(admin, topic) : Snapshot.take(admin);
+    Snapshot now = isLast ? cluster.snapshotOf(admin, topic) : Snapshot.take(admin);
     Overview overview = Overview.of(now, now.topics(topic));
     cluster.print(overview, (Ansi.AUTO.enabled() ? CLEAR_SCREEN : "") + overview.text());
     return () -> ClusterOptions.requireWhole(now, now.topics(topic));

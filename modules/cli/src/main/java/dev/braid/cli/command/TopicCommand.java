@@ -150,6 +150,6 @@ final class TopicCommand {
       @Parameters(paramLabel = "TOPIC") String topic,
       @Mixin DeleteGuard guard,
       @Mixin ClusterOptions cluster) {
-    cluster.change(admin -> guard.deleteTopic(admin, topic), "Deleted " + topic + ".");
+    cluster.change(admin -> guard.deleteTopic(cluster, admin, topic), "Deleted " + topic + ".");
   }
 }

@@ -29,6 +29,10 @@ public final class Call implements Link.Listener {
   /** A client believes that it is denied once this many nodes have said so. */
   public static final int REFUSALS_TO_BELIEVE = 3;
 
+  /** Ends a refusal that may not be the outcome of every attempt. */
+  public static final String IN_DOUBT =
+      " (an earlier attempt went unanswered, and may have been carried out)";
+
   private final Host host;
   private final Contact contact;
   private final Operation operation;
@@ -235,11 +239,7 @@ public final class Call implements Link.Listener {
       ticket = Optional.empty();
       retry(failed.problem().message());
     } else if (inDoubt && !isOutcomeOfCommand(failed.problem())) {
-      done.accept(
-          Result.Failed.of(
-              failed.problem().code(),
-              failed.problem().message()
-                  + " (an earlier attempt went unanswered, and may have been carried out)"));
+      done.accept(Result.Failed.of(failed.problem().code(), failed.problem().message() + IN_DOUBT));
     } else {
       done.accept(result);
     }
