@@ -19,7 +19,7 @@ Putting them in the seal's reason would have been simpler, but every client of t
 
 ## Cost
 
-A split in format 5 names its key only in the log. One of a key that has sent nothing lately, such as an announced one, names none.
+A split in format 5 names its key only in the log. An announced key's name comes from [its command](../announced-sales.md#naming-the-key). If the lane changes leaders just then, a key that has sent nothing lately is not named.
 
 ## Test
 

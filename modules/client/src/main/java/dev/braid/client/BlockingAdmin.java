@@ -228,7 +228,28 @@ final class BlockingAdmin implements Admin {
 
   @Override
   public void splitKey(String topic, String key, int ways, Instant until) {
-    call(new Operation.SplitKey(topic, key, ways, until.toEpochMilli()), Result.Done.class);
+    var split = new Operation.SplitKey(topic, key, ways, until.toEpochMilli());
+    long limit = Waits.nanos(timeout);
+    // That leader can then name the key in its split. It passes the call on to the controller.
+    CompletableFuture<Result> result =
+        leaderOf(topic, key)
+            .map(
+                first ->
+                    start(end -> Call.startAt(first, host, contact, split, limit, end)::cancel))
+            .orElseGet(() -> start(contact, split, timeout));
+    expect(await(result), Result.Done.class);
+  }
+
+  /** Of the key's first lane, if that node is listed as up. */
+  private Optional<Address> leaderOf(String topic, String key) {
+    ClusterView view = cachedCluster();
+    return view.topic(topic).stream()
+        .flatMap(it -> view.openLanes(it.id()).stream())
+        .filter(lane -> lane.range().overlaps(Range.ofKey(key)))
+        .flatMap(lane -> view.log(lane.log()).stream())
+        .flatMap(log -> view.nodes().stream().filter(it -> it.id() == log.leader() && it.up()))
+        .map(node -> node.info().address())
+        .findFirst();
   }
 
   @Override

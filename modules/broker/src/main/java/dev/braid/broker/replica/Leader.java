@@ -143,6 +143,10 @@ final class Leader {
     return LogLoads.recentMillis(delay.peakMillis(), delay.millis());
   }
 
+  void onAnnouncing(int topic, String key) {
+    planner.sealer().onAnnouncing(topic, key);
+  }
+
   boolean isSlowForItsLoad() {
     return planner.isSlowForItsLoad();
   }

@@ -212,6 +212,10 @@ public final class LogLoops {
     tellAll(it -> it.logs.laneLogs().forEach(log -> log.members().onNewsFrom(peer)));
   }
 
+  public void onAnnouncing(int topic, String key) {
+    tellAll(it -> it.logs.leaders().forEach(leader -> leader.onAnnouncing(topic, key)));
+  }
+
   public void onHung(PeerMessage.Hung hung) {
     linkOf(Ids.logOf(hung.lane())).tell(it -> it.workers.onHung(hung));
   }

@@ -114,6 +114,19 @@ public final class Call implements Link.Listener {
     return call;
   }
 
+  /** The same, but it asks this node before any seed. */
+  public static Call startAt(
+      Address first,
+      Host host,
+      Contact contact,
+      Operation operation,
+      long timeoutNanos,
+      Consumer<Result> done) {
+    Call call = new Call(host, contact, null, operation, timeoutNanos, done);
+    call.ask(first);
+    return call;
+  }
+
   /** If it is sent to this node, the one that sends it carries it there. */
   public Call avoiding(Address node) {
     unreachable.add(node);

@@ -1,11 +1,16 @@
 package dev.braid.sim.cases;
 
 import static dev.braid.protocol.port.Clock.MILLISECOND;
+import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.client.core.Call;
+import dev.braid.client.core.Contact;
 import dev.braid.protocol.model.LaneInfo;
 import dev.braid.protocol.model.NodeReport;
 import dev.braid.protocol.model.Seal;
+import dev.braid.protocol.port.Host;
+import dev.braid.protocol.wire.Operation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +46,22 @@ class SplitKeysTest {
     shop.admin.split(lane.id(), 2);
     assertThat(keysOf(lane)).isEmpty();
     shop.close();
+  }
+
+  @Test
+  void anAnnouncedKeyThatHasSentNothingIsNamedIfItsLeaderIsAskedFirst() {
+    LaneInfo lane = shop.startingLaneOf(HOT);
+    shop.ledger(1, MILLISECOND).workers.getFirst().setPaused(true);
+    shop.matesOf(HOT).burst(100);
+    shop.run(1);
+    Host host = shop.cluster.client("operator").boot();
+    var leader = new Contact(List.of(shop.cluster.leaderOf(lane.log()).machine().address()), "");
+    var split = new Operation.SplitKey(Shop.TOPIC, HOT, 4, host.loop().wallMillis() + 600_000);
+    host.loop().execute(() -> Call.start(host, leader, split, 10 * SECOND, _ -> {}));
+    shop.run(3);
+
+    assertThat(keysOf(lane)).containsExactly(HOT);
+    assertThat(shop.admin.view().toString()).doesNotContain(HOT);
   }
 
   private List<String> keysOf(LaneInfo lane) {
