@@ -48,3 +48,5 @@ A leader repeats what it has found to its followers each second, in the `Hung` m
 ## Wrong guesses
 
 The first version took a slice's `sent` offset for what its lost worker had. That passed the old test, whose workers lose power. With workers that are killed it found nothing in 288 deaths: the leader had rewound that offset to resend, and found the connection closed.
+
+The Java worker first measured its minute by the clock. A tester (a model) saw that a pause of the process during a call would then stop a sound worker as it woke. It now counts its ticks, as the other clients do.

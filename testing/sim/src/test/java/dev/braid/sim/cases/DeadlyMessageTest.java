@@ -281,6 +281,22 @@ class DeadlyMessageTest {
     assertThat(ledger.hasHandled(bad)).as("once a worker has joined").isTrue();
   }
 
+  @Test
+  void aPauseOfItsProcessIsNoPartOfThatMinute() {
+    open(1);
+    isMended = true;
+    SimWorker worker = ledger.start(SimWorker.ONE_AT_A_TIME);
+    worker.slowNextCall(105 * SECOND);
+    sendDeadly();
+    shop.run(2);
+    worker.machine().pause();
+    shop.run(100);
+    worker.machine().resume();
+    shop.run(10);
+
+    assertThat(worker.isStopped()).isFalse();
+  }
+
   @ParameterizedTest(name = "a call of {0} s")
   @ValueSource(ints = {85, 95})
   void aWorkerStopsOnlyAMinuteAfterItsLastCallHasTimedOut(int seconds) {

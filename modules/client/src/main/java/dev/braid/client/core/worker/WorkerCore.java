@@ -118,8 +118,8 @@ public final class WorkerCore implements Link.Listener {
   private Request.Status broadcast;
   private long checkGroupAt;
 
-  /** When it last had room for a call. */
-  private long unstuckAt;
+  /** How long it has had no room for a call, by its ticks: a pause of this process is only one. */
+  private long stuckNanos;
 
   public WorkerCore(Host host, Contact contact, Spec spec, Owner owner) {
     this.host = host;
@@ -348,8 +348,8 @@ public final class WorkerCore implements Link.Listener {
       inbox.onSlowReply();
     }
     inbox.tidy();
-    unstuckAt = inbox.isStuck() ? unstuckAt : now;
-    if (!leaving && now - unstuckAt > Math.max(HUNG_NANOS, spec.limits().timeoutNanos())) {
+    stuckNanos = inbox.isStuck() ? stuckNanos + TICK_NANOS : 0;
+    if (!leaving && stuckNanos > Math.max(HUNG_NANOS, spec.limits().timeoutNanos())) {
       leaveFor(HUNG); // Only the end of its process can end those calls.
     }
     Set<Integer> leaders = inbox.leaders();
