@@ -1,5 +1,6 @@
 package dev.braid.client;
 
+import static dev.braid.protocol.port.Clock.MILLISECOND;
 import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -71,6 +72,27 @@ class PacedKeyTest {
     assertThat(List.of(appends.next(), appends.next())).containsExactly(true, false);
   }
 
+  /** Or a pace that is meant to save packets would add some. */
+  @Test
+  void underAPaceThatHoldsNothingBackTheyStillLinger() {
+    send("quiet", 1);
+    answerTheLast(0);
+    int framesAtOnce = 0;
+    for (int i = 0; i < 12; i++) {
+      fake.now += 50 * MILLISECOND;
+      send("hot", 1);
+      framesAtOnce = wire.frames.size();
+      List<Runnable> due = List.copyOf(fake.timers);
+      fake.timers.clear();
+      due.forEach(Runnable::run);
+      fake.runTasks();
+      assertThat(wire.frames).hasSize(1);
+      answerTheLast(2_500, true);
+    }
+
+    assertThat(framesAtOnce).isZero();
+  }
+
   @Test
   void anotherSplitKeyNeitherWaitsNorLiftsThePace() {
     send("large", 10);
@@ -109,11 +131,15 @@ class PacedKeyTest {
   }
 
   private void answerTheLast(long gapMicros) {
+    answerTheLast(gapMicros, false);
+  }
+
+  private void answerTheLast(long gapMicros, boolean busy) {
     AppendsReader last = wire.frames.get(wire.frames.size() - 1).reader();
     assertThat(last.next()).isTrue();
     wire.frames.clear();
     AcksWriter acks = new AcksWriter().pace(gapMicros);
-    wire.answer(acks.add(last.lane(), last.sequence(), last.digest(), false, 0, null).finish());
+    wire.answer(acks.add(last.lane(), last.sequence(), last.digest(), busy, 0, null).finish());
     fake.runTasks();
   }
 }
