@@ -73,6 +73,11 @@ final class AllowedRate {
             Math.min(offered, perSecond));
   }
 
+  /** Has a batch take at least this much longer than a harmless one. */
+  void lengthenBatchesTo(double millis) {
+    lengthenBatches(Math.max(0, millis - 1_000 * BATCH_SENDS * (1 / perSecond - 1 / HARMLESS)));
+  }
+
   void onBacklog() {
     offered = Math.max(offered, perSecond);
   }

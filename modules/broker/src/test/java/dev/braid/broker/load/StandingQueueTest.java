@@ -53,6 +53,33 @@ class StandingQueueTest {
     assertThat(longestGapMicros).isBetween(1L, 10_000L);
   }
 
+  /** These are the medians of a real sale that fitted, as its ramp ended. */
+  @Test
+  void aSlowSpellAsASalePeaksLeavesBatchesAsShortAsALinger() {
+    run(500, RATE, 6, 8);
+    run(50, RATE, 28, 22);
+    run(250, RATE, 14, 19);
+    run(500, RATE, 6, 8);
+
+    assertThat(longestGapMicros).isBetween(1L, 2_500L);
+  }
+
+  @Test
+  void aSlightDelayThatStandsLengthensThemOnlyALittle() {
+    run(500, RATE, 6, 8);
+    run(3_000, RATE, 14, 16);
+
+    assertThat(longestGapMicros).isBetween(5_000L, 10_000L);
+  }
+
+  @Test
+  void aQueueInFrontOfTheLeaderLengthensThemAtOnce() {
+    run(500, RATE, 6, 8);
+    run(250, RATE, 6, 20);
+
+    assertThat(longestGapMicros).isGreaterThan(20_000L);
+  }
+
   @Test
   void aSaleThatKeepsCommitsSlowIsAllowedLessAndLess() {
     run(1_500, RATE, 100, 120);
