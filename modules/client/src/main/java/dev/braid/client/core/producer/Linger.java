@@ -14,7 +14,10 @@ import java.util.function.Consumer;
  * that key while no leader is busy, or its sends are too far apart to meet.
  */
 final class Linger {
-  private static final long NANOS = 14 * Clock.MILLISECOND;
+  // It lasts two round trips, within these. Trips lengthen as machines fill, and packets then matter.
+  private static final long SHORTEST_NANOS = 14 * Clock.MILLISECOND;
+  private static final long LONGEST_NANOS = 18 * Clock.MILLISECOND;
+
   private static final int FULL_BURSTS = 8;
   private static final int FULL_BYTES = 16 << 10;
 
@@ -32,6 +35,7 @@ final class Linger {
   private static final long REST_NANOS = 5 * Clock.SECOND;
 
   private final Loop loop;
+  private final RoundTrips trips;
   private final Consumer<Outbox> pump;
 
   /** Null if nothing is waiting. */
@@ -42,8 +46,9 @@ final class Linger {
   private int fruitlessWaits;
   private long restUntil;
 
-  Linger(Loop loop, Consumer<Outbox> pump) {
+  Linger(Loop loop, RoundTrips trips, Consumer<Outbox> pump) {
     this.loop = loop;
+    this.trips = trips;
     this.pump = pump;
   }
 
@@ -73,7 +78,8 @@ final class Linger {
       return false;
     } else if (company == null) {
       company = new Company();
-      loop.schedule(Math.max(0, NANOS - (now - send.madeAt)), company);
+      long nanos = Math.max(SHORTEST_NANOS, Math.min(2 * trips.typicalNanos(), LONGEST_NANOS));
+      loop.schedule(Math.max(0, nanos - (now - send.madeAt)), company);
     }
     if (!outbox.isLingering) {
       outbox.isLingering = true;
