@@ -94,9 +94,9 @@ public final class NamedProducerCore {
    */
   public void setAside(Consumer<String> onStopped) {
     this.onStopped = onStopped;
-    for (long lane : List.copyOf(core.outboxes.keySet())) {
+    for (Outbox outbox : core.outboxes.toList()) {
       List<Send> sends = new ArrayList<>();
-      drain(lane, sends);
+      drain(outbox.lane, sends);
       for (Send send : sends) {
         Range range = core.map.rangeAt(send.position);
         rangesAside.put(range.start(), range);
@@ -234,8 +234,9 @@ public final class NamedProducerCore {
   }
 
   private void drain(long lane, List<Send> into) {
-    Outbox outbox = core.outboxes.remove(lane);
+    Outbox outbox = core.outboxes.get(lane);
     if (outbox != null) {
+      core.outboxes.remove(outbox);
       into.addAll(outbox.drain());
     }
   }

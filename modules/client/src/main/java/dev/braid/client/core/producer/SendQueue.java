@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * <p>In a large cluster nearly every send has an outbox to itself. So this is a part of that
  * object, and sends are linked through themselves.
  */
-abstract class SendQueue {
+abstract class SendQueue extends IntrusiveList.Element {
   /** A send of the backlog follows so many that have overtaken it, so that it cannot starve. */
   private static final int OVERTAKES = 3;
 

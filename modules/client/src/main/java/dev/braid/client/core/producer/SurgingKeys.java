@@ -26,10 +26,18 @@ public final class SurgingKeys {
     UsualRate usual;
     long sends;
 
+    /** In this period. It spares each send a look at {@link #usual}, which is a cache miss. */
+    double mostUsualSends;
+
     Watch(long key, UsualRate usual, long sends) {
       this.key = key;
-      this.usual = usual;
       this.sends = sends;
+      judgeBy(usual);
+    }
+
+    void judgeBy(UsualRate past) {
+      usual = past;
+      mostUsualSends = past.isSurging() ? -1 : past.surgeRateOf(1);
     }
   }
 
@@ -37,6 +45,9 @@ public final class SurgingKeys {
   private final long[] candidates = new long[CANDIDATES];
 
   private final List<Watch> watches = new ArrayList<>(0);
+
+  /** The last of those that a send was for, as the next usually is; or null. */
+  private Watch latest;
 
   /** Of all its keys together. */
   private UsualRate whole = UsualRate.UNKNOWN;
@@ -59,7 +70,7 @@ public final class SurgingKeys {
     sends++;
     Watch watch = count(Position.keyStart(send.position));
     // A period's first sends may already be too many for all of it.
-    send.isSurge = watch != null && (watch.usual.isSurging() || watch.usual.isSurge(watch.sends));
+    send.isSurge = watch != null && watch.sends > watch.mostUsualSends;
     usualSends += send.isSurge ? 0 : 1;
   }
 
@@ -70,12 +81,10 @@ public final class SurgingKeys {
 
   /** Null unless the key is watched. */
   private Watch count(long key) {
-    for (int i = 0; i < watches.size(); i++) {
-      Watch watch = watches.get(i);
-      if (watch.key == key) {
-        watch.sends++;
-        return watch;
-      }
+    Watch watch = watchOf(key);
+    if (watch != null) {
+      watch.sends++;
+      return watch;
     }
     int free = -1;
     for (int i = 0; i < CANDIDATES; i++) {
@@ -89,6 +98,19 @@ public final class SurgingKeys {
     } else {
       for (int i = 0; i < CANDIDATES; i++) {
         candidates[i]--;
+      }
+    }
+    return null;
+  }
+
+  private Watch watchOf(long key) {
+    if (latest != null && latest.key == key) {
+      return latest;
+    }
+    for (int i = 0; i < watches.size(); i++) {
+      if (watches.get(i).key == key) {
+        latest = watches.get(i);
+        return latest;
       }
     }
     return null;
@@ -120,11 +142,12 @@ public final class SurgingKeys {
     whole = whole.after(sends * perSecond, nanos);
     bound = whole.times(2.0 / CANDIDATES);
     for (Watch watch : watches) {
-      watch.usual = watch.usual.after(watch.sends * perSecond, nanos);
+      watch.judgeBy(watch.usual.after(watch.sends * perSecond, nanos));
     }
     watches.removeIf(
         it -> it.usual.floored() <= bound.floored() && it.sends * perSecond < bound.floored() / 2);
     watches.forEach(watch -> watch.sends = 0);
+    latest = null;
     for (int i = 0; i < CANDIDATES; i++) {
       candidates[i] = 0;
     }

@@ -2,9 +2,8 @@ package dev.braid.client.core.producer;
 
 import dev.braid.protocol.port.Clock;
 import dev.braid.protocol.port.Loop;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Map;
+import java.util.List;
 
 /**
  * A producer's one timer for its deadlines and its late sends. It runs only while some send is
@@ -19,7 +18,7 @@ final class Timeouts implements Runnable {
           .thenComparingLong(outbox -> outbox.firstSequence);
 
   private final Loop loop;
-  private final Map<Long, Outbox> outboxes;
+  private final Outboxes outboxes;
   private final FirstMap firstMap;
   private final NodeRouter router;
   private final Hedges hedges;
@@ -28,7 +27,7 @@ final class Timeouts implements Runnable {
 
   Timeouts(
       Loop loop,
-      Map<Long, Outbox> outboxes,
+      Outboxes outboxes,
       FirstMap firstMap,
       NodeRouter router,
       Hedges hedges,
@@ -58,8 +57,8 @@ final class Timeouts implements Runnable {
     isSet = false;
     long now = loop.nanos();
     firstMap.expire(now);
-    Outbox[] inTurn = outboxes.values().toArray(new Outbox[0]);
-    Arrays.sort(inTurn, FEWEST_QUESTIONS_FIRST);
+    List<Outbox> inTurn = outboxes.toList();
+    inTurn.sort(FEWEST_QUESTIONS_FIRST);
     long silentSince = now;
     for (Outbox outbox : inTurn) {
       check(outbox, now);
@@ -85,7 +84,7 @@ final class Timeouts implements Runnable {
       hedges.onTick(outbox);
     }
     if (outbox.first() == null) {
-      outboxes.remove(outbox.lane, outbox);
+      outboxes.remove(outbox);
     }
   }
 }
