@@ -16,6 +16,8 @@ public final class HistoryWriter implements AutoCloseable {
   /** Past this many unwritten blocks, recording waits. */
   private static final int QUEUED_BLOCKS = 8_192;
 
+  private static final long GATHERING = 50 * Time.MILLISECOND;
+
   private static final int STRIPES = 64;
   private static final ByteBuffer END = ByteBuffer.allocate(0);
 
@@ -65,12 +67,20 @@ public final class HistoryWriter implements AutoCloseable {
 
   private void write(Path file) {
     try (ShardedFile out = new ShardedFile(file)) {
-      for (ByteBuffer records = queue.take(); records.capacity() > 0; records = queue.take()) {
+      for (ByteBuffer records = nextBlock(); records.capacity() > 0; records = nextBlock()) {
         new Block(records).read(out::add, out::add);
       }
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("cannot write " + file, e);
     }
+  }
+
+  /** It lets some gather: one block alone would find all the shards' out of the cache. */
+  private ByteBuffer nextBlock() throws InterruptedException {
+    if (queue.isEmpty()) {
+      Time.sleep(GATHERING);
+    }
+    return queue.take();
   }
 
   private final class Stripe {

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** Sends a share of the traffic in an open loop: on schedule, whatever became of earlier sends. */
 final class Generator implements Role {
   /** Waking for each message would cost more than sending it. The delay is counted as lag. */
-  private static final long LEAST_SLEEP = 300_000;
+  private static final long LEAST_SLEEP = 600_000;
 
   private final Plan plan;
   private final HistoryWriter history;

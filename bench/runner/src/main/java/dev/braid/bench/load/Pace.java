@@ -9,7 +9,7 @@ import dev.braid.bench.workload.Workload;
  * Concurrent calls share no debt: each sleeps for its own cost.
  */
 final class Pace {
-  private static final long LEAST_SLEEP = 200_000;
+  private static final long LEAST_SLEEP = 500_000;
 
   /** A thread that was kept off its core for longer than this does not get the time back. */
   private static final long MOST_CREDIT = 5 * Time.MILLISECOND;
