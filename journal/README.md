@@ -123,6 +123,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Relays](relays.md): a tick, relays that a machine shares, and why one connection lost a third time
 - [A node that keeps stopping](stopping-nodes.md) gives up its logs
 - [Pacing only what stands](standing-queues.md): short batches first, only for the largest keys, and no rise while commits are slow
+- [Pacing a sale that fits, and what its clients cost](slight-delays.md): a paced key still lingers, and a slight delay buys only short batches
 - [Pacing a sale that is too large](pacing.md), and why a rate that follows delay lost
 - [Overload must not feed itself](overload.md), and [being late must add no load](collapse.md): the collapse at 300 brokers
 - [Shedding on the delay that producers see](delay.md)
