@@ -14,7 +14,8 @@ import java.util.function.Consumer;
  * that key while no leader is busy, or its sends are too far apart to meet.
  */
 final class Linger {
-  // It lasts two round trips, within these. Trips lengthen as machines fill, and packets then matter.
+  // It lasts two round trips, within these. Trips lengthen as machines fill, and packets then
+  // matter.
   private static final long SHORTEST_NANOS = 14 * Clock.MILLISECOND;
   private static final long LONGEST_NANOS = 18 * Clock.MILLISECOND;
 
