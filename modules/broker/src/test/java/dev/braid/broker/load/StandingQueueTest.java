@@ -18,6 +18,7 @@ class StandingQueueTest {
   private final Throttle throttle = new Throttle(Tuning.DEFAULT, 0);
   private final Random random = new Random(1);
   private long now;
+  private boolean haveHeard = true;
   private long longestGapMicros;
 
   @BeforeEach
@@ -80,6 +81,18 @@ class StandingQueueTest {
     assertThat(longestGapMicros).isGreaterThan(20_000L);
   }
 
+  /** Or they would seem to offer all that the first limit allows, and never be made to batch. */
+  @Test
+  void producersThatHaveYetToHearOfALimitAreNotTakenToHaveABacklog() {
+    run(500, RATE, 6, 8);
+    haveHeard = false;
+    run(400, RATE, 14, 16);
+    haveHeard = true;
+    run(200, RATE, 50, 50);
+
+    assertThat(throttle.gapMicros(HOT)).isGreaterThan(20_000L);
+  }
+
   @Test
   void aSaleThatKeepsCommitsSlowIsAllowedLessAndLess() {
     run(1_500, RATE, 100, 120);
@@ -101,7 +114,7 @@ class StandingQueueTest {
   private void run(int millis, int rate, int commitMillis, int reportedMillis) {
     for (int i = 0; i < millis; i++) {
       now += MILLISECOND;
-      boolean caughtUp = throttle.isLimiting() && commitMillis < 100;
+      boolean caughtUp = haveHeard && throttle.isLimiting() && commitMillis < 100;
       for (int send = 0; send < rate / 1_000; send++) {
         save(HOT, commitMillis, caughtUp ? 0 : reportedMillis);
       }
