@@ -22,6 +22,15 @@ final class Outboxes {
     return outbox;
   }
 
+  Outbox getOrBegin(long lane, long firstSequence) {
+    Outbox outbox = get(lane);
+    if (outbox == null) {
+      outbox = new Outbox(lane, firstSequence);
+      add(outbox);
+    }
+    return outbox;
+  }
+
   /** Its lane must have none. */
   void add(Outbox outbox) {
     if (size == buckets.length) {
