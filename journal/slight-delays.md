@@ -26,9 +26,10 @@ A [build](trials/slight-delays/log-periods.patch) logged each log's medians and 
 | lingering when paced; that quick end | 88 | 864 |
 | all three | 74 | 632 |
 | lingering when paced; batches in proportion | 35 | 236 |
-| **… and a slight delay must stand,** on seeds 1 to 3 | 45, 42, 45 | 2,327, 1,019, 1,393 |
+| … and a slight delay must stand, on seeds 1 to 3 | 45, 42, 45 | 2,327, 1,019, 1,393 |
+| **… with the longer linger, and [old reports ignored](#a-sale-that-does-not-fit)** | 38 | 343 |
 
-The last rule costs that sale, which needs its batches, and other keys beside it 10 ms. Without it, the trace's 200 ms of slight delay would still give batches of 84 ms.
+If it did not have to stand, the trace's 200 ms of slight delay would still give batches of 84 ms.
 
 **A wrong guess:** that a log which is short of packets shows a queue in front of it. Its commits slow as much as its reports do, just as on a busy host. So ending the limit quickly [failed again](standing-queues.md#what-failed-and-wrong-guesses).
 
@@ -48,6 +49,20 @@ The last rule costs that sale, which needs its batches, and other keys beside it
 - The second row was hardly paced, so it says little of the rules. In the third, all six logs were paced, and five stayed at the harmless limit. The sixth had medians of 25 and 31 ms in two periods, and went to batches of 170 ms.
 - The worst second of three rows is the ramp's first, which these changes do not touch.
 - The longer linger took packets from 2.09 a message to 1.99, and other keys' usual second from 28 ms to 23. The hot key's median rose from 27 ms to 31. The code reaches 18 ms only once round trips take 9.
+
+## A sale that does not fit
+
+`oversized-sale`, shortened likewise, on seed 11. **The new rules made it worse.**
+
+| | other keys' worst second | in the ramp's three | longest write, s |
+| --- | ---: | --- | ---: |
+| 437435f5 | 449 | 119, 136, 109 | 15.9 |
+| the new rules | 823 | 285, 271, 101 | 17.3 |
+| … with the longer linger | 549 | 210, 549, 533 | 10.9 |
+
+In the last run, three logs stayed near 400 a second while their delay passed 100 ms. A report made under a limit is taken for a backlog after 150 ms, but thin producers had not all heard of the limit by then.
+The log so took them to offer 400, and never lengthened their batches. Before, the limit had always fallen by that time. A crowd's reports now change its offer only after 600 ms.
+**That mend has a unit test, and has not run on real processes.** Batches also lengthen about 0.2 s later than they did in such a ramp, which it does not change.
 
 ## Where a client's 42 µs go
 
