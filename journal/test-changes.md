@@ -1531,4 +1531,16 @@ It judged the rest **slightly more lenient,** where the first reader had accepte
 
 | Test | What changed | Why the old one was wrong | Second reader |
 | --- | --- | --- | --- |
-| `ClientLimitsTest.aHungMessageStopsNoOtherKeyOfTwoWorkers` | It is no longer marked, and a worker that stops is started again. Its load, times and assertion are unchanged | No system could pass it while a call cannot be stopped. The fix ends the process, which needs a supervisor | Not yet read |
+| `ClientLimitsTest.aHungMessageStopsNoOtherKeyOfTwoWorkers` | It is no longer marked, and a worker that stops is started again. Its load, times and assertion are unchanged | No system could pass it while a call cannot be stopped. The fix ends the process, which needs a supervisor | **More lenient, and accepted.** It now claims only what the manual does: with a supervisor, other keys go on. Two workers with none still stop, and now stay stopped if their calls return late. Its messages come 200 s after the hang, so it does not bound the stop. The cases with four workers are unchanged |
+
+## The other changes since 437435f5
+
+A model that wrote none of them read each.
+
+| Test | What changed | Why the old one was wrong | Second reader |
+| --- | --- | --- | --- |
+| `SideLoopsTest` | A loop of 0.33 in a node of 0.55 no longer takes a thread, and one of 0.3 beside 0.25 no longer stays | They restated a threshold of speed, which was deleted | **Reversed on purpose,** and as strict: the new rule is pinned from both sides. No promise rests on it |
+| `RefusingRelayTest` | Its set-up is shared, and delays only what is relayed to the old leader | A new case needs the other ways open | As strict: in the old case the relay leads the successor itself |
+| `CostlyDialsTest`, `PacedKeyTest`, `StandingQueueTest`, `LateLogsTest`, `Crew` | A helper has a parameter, or is shared | It was not | As strict: the old cases get the same values |
+| `PledgeTest`, `SlowOrderRejoinTest`, `StuckLagTest`, `SlowFailuresTest` | A mark of a known bug is gone | The bug is fixed | Stricter |
+| `TimelinessTest`, `CallTest`, `WindowTest`, `FrontsTest`, `WrongClocksTest`, `ConfirmedRowsTest`, `SplitKeysTest`, `test_client.py` | New cases only | It was not | As strict |
