@@ -1,6 +1,6 @@
 # What each interface costs
 
-**Result.** The worst gap is still the Kafka producers' port with large records and Java's default `batch.size`: a fifth of the native rate. Next are Python and TypeScript workers with large messages, at a third. Both are traced below, and neither is fixed.
+**Result.** The worst gap is still the Kafka producers' port with large records and Java's default `batch.size`: a fifth of the native rate. Next are Python and TypeScript workers with large messages, at a third. Both are traced below, and neither is fixed. `read --json` has since been [brought closer](#read-with-large-messages) to `consume`.
 
 ## Method
 
@@ -90,9 +90,32 @@ TypeScript read 12,000 messages of 13 KB twice with each size, in turn:
 | 4 MiB, the default | 2,970; 2,620 | 373; 401 | 6,028; 5,969 | 779; 738 |
 | 32 MiB | 4,570; 6,560 | 285; 138 | 930; 934 | 75; 81 |
 
-The default stays, since that memory is the gateway's, and eight times as much for each worker would let it serve fewer. But a page of two messages is far less than a ninth of 4 MiB. Why it is so small was not traced, and is the next thing to look at.
+The default stays, since that memory is the gateway's, and eight times as much for each worker would let it serve fewer.
 
-## Smaller gaps, not traced
+**Why a page is so small.** Every slice that a worker holds has an equal share of its buffer, even one that has nothing to read, or waits for its parents. Half of a share is credit, and a page is half of that.
+A flat-out sender splits the topic's 8 lanes, and a lone worker then holds all their descendants. In a later run it was granted 47 slices, of 39 lanes. With 39, a page may have 3.5 MiB / 40 / 4, which is 23 KB, or one message. And it did: 24,000 messages took 23,559 `Deliver` frames, 17,156 reads by followers and 19,411 reports.
+So the gap is that of few workers with many lanes. A full page needs about 1 MiB of `bufferBytes` for each slice.
 
-- `read --json` takes twice the CPU of `consume --json` at 13 KB, and has under half its rate.
-- Python sends small messages at a quarter of Java's rate, and costs the nodes twice what TypeScript does.
+| option, none of them built | verdict |
+| --- | --- |
+| A larger default | One group may hold about 30 MB of pages in a gateway of the default size. Beyond that its pages are dropped, and sent again |
+| Share the buffer only among slices that have something to read | The best. But a worker's status has one credit for all its slices, and children are released together, so it needs a credit for each, which is a new format |
+| Let a gateway lend a worker more while its own memory is free | It needs no format. But a failing message may keep its slice's share, so the loan could not be called in |
+
+## `read`, with large messages
+
+Each page was a call of its own: it dialled a seed, was usually sent on to the leader, and dialled that. And the reader printed a page before it asked for the next.
+[Calls now keep their connections](partitions.md#what-a-copier-spent), and the reader asks one page ahead. These are seconds for 24,000 messages of 13 KB, with the command's start, on four cores that the nodes shared.
+
+| | first session | second session |
+| --- | --- | --- |
+| `read --json`, before | 10.6; 9.6; 9.1 | 10.0; 9.9; 9.2 |
+| with connections kept | 6.8; 6.5; 6.5 | |
+| and a page ahead | | 5.6; 5.6; 6.3 |
+| `consume --json` | 4.2; 4.3; 4.4 | 4.5; 4.0; 3.8 |
+
+Their CPU is now within a fifth. What is left is that `read` takes one lane at a time, and decodes and prints on one thread.
+
+## A smaller gap, not traced
+
+Python sends small messages at a quarter of Java's rate, and costs the nodes twice what TypeScript does.
