@@ -48,6 +48,13 @@ The classic members had sessions of 6 s and, but for Sarama's 10 s, request time
 | Connect 4.4.0, standalone | 6.6; 6.7 | 3.1; 3.2 | 8.1; 9.0 | 20,483; 4,684 |
 | Flink 2.2, restored from a checkpoint | | 4.2; 3.1 | 3.9; 7.6 | 780; 209 |
 
+The six were run twice more, on four cores that builds sometimes shared: at 437435f5, and at b368b0a3, whose copiers keep their connections. No run had a fault, and the ledger booked each payment once.
+
+| repeats | Java | librdkafka | Sarama | Spring | Connect | Flink |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 437435f5 | 0 | 1 | 1,166 | 93 | 707 | 367 |
+| b368b0a3 | 500 | 0 | 39,987 | 34 | 6,658 | 2,025 |
+
 Sarama's repeats look like those of members that were expelled, and read on from their own places. Connect's were not traced. It commits asynchronously, so it loses its first commit at each new coordinator to [the check for late commits](bugs/late-kafka-commit-wins.md).
 .NET, newer Go clients and distributed Connect have not been run.
 

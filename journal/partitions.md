@@ -48,7 +48,22 @@ The gate for this design is `flash-sale` with the copy on and off in turn, three
 
 ### The gate
 
-**It has not been passed, and must be judged again once nodes have several loops.** At ca96e622, with three copiers, the host stole 7 to 35% of the CPU in every run. Even with no copy, none was under 50 ms. All were safe.
+**It has not been passed: of the last two runs with a copy, one was within a fifth, and one was not.** These are of 3b04e12c, in this order, with three copiers and 1.3 to 1.8% stolen. All were safe. There was no time for a second run without a copy.
+
+| | seed 1, with the copy | seed 1, no copy | seed 2, with the copy |
+| --- | ---: | ---: | ---: |
+| other keys' p99 in the worst second, ms | 126 | 80 | 79 |
+| their p99 over the whole run, in the worst class, ms | 54 | 40 | 42 |
+| the hot key's p99, ms | 651 | 326 | 416 |
+| a probe's worst sync, ms | 104 | 32 | 13 |
+| brokers' CPU for a message, µs | 46 | 40 | 46 |
+| the copiers' CPU for a message, with their start, µs | 14 | | 14 |
+| the copy's worst lag in the sale, s | 0.17 | | 0.15 |
+
+The 126 came after the sale had ended, in commits and in the queue behind them, which points to the disk. That run's worst second in the sale had 84.
+The copy writes twice the bytes to the one disk that all six nodes share, so that may be its doing. The next test is three pairs, with a disk for each node.
+
+**The first attempt.** At ca96e622, with three copiers, the host stole 7 to 35% of the CPU in every run. Even with no copy, none was under 50 ms. All were safe.
 
 | | no copy | with the copy |
 | --- | --- | --- |
@@ -76,6 +91,22 @@ The copy was back at 0.1 s as each sale ended. By the gate's words it failed in 
 | brokers' CPU for a message, µs | 35; 35 | 41; 40 | 49 | 38 |
 | clients' CPU, which neither change can move | 35; 35 | 33; 32 | 38 | 30 |
 | the copy's worst lag in the sale, s | | 0.34; 0.44 | 0.69 | 0.72 |
+
+### What a copier spent
+
+A profile of three copiers and three nodes, in a sale of 40,000 a second on four cores, showed these:
+
+| finding | change |
+| --- | --- |
+| Every write dialled a new connection, which was about a tenth of a copier's samples without TLS. So did every page of `braid read` | An answered call leaves its connection for the next, for a second (`IdleLinks`). One that failed does not, nor one in an older format |
+| A copier copied each record out of its page twice | It reads them in place |
+| Every replica hashed each record to look for repeats, and again to store it | It looks only if the watermark is past the write's start |
+
+A new copier then copied a backlog of a million messages of 330 bytes, from 40 lanes into 64 partitions, on the same nodes, in turn. It took 9.4, 9.9 and 9.6 s of CPU, against 12.4, 11.6 and 11.7, with its start and its compiling.
+The first two changes were not timed apart here, but [`read`](interfaces.md#read-with-large-messages) shows the first alone. The third was not timed: it is at most a fiftieth of the nodes' samples, and their CPU varied by half between runs. Nothing was timed with TLS, where a connection costs most.
+
+**Not built.** Each slice makes two writes for each log in every batch, so a longer linger would save some, at the price of every reader's latency. A leader meters each record of a copy, for a twenty-fifth of the nodes' samples.
+**What failed.** A live sale on four cores could not compare the two builds. The compilers took over a fifth of the machine, and nodes that are short of cores make larger entries, so the total was the same with any build.
 
 ### A small sale
 

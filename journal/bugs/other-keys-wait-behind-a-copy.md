@@ -22,4 +22,4 @@ A copy falls behind sooner in a log that is full, and its messages wait for the 
 
 ## Test
 
-`PartitionsTest.otherKeysDoNotWaitBehindTheCopysWrites`. [The gate](../partitions.md#the-gate) has not been run since.
+`PartitionsTest.otherKeysDoNotWaitBehindTheCopysWrites`. [The gate](../partitions.md#the-gate) has the runs since.
