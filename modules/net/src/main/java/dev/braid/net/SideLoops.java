@@ -36,15 +36,18 @@ public final class SideLoops {
 
   /**
    * A loop is worth a thread only once the node's takes so much of a core. Before that, another
-   * thread adds wake-ups and shortens no wait.
+   * thread only adds wake-ups. Much later, its clients already wait to be read after each stall.
    */
-  private static final double LEAST_NODES_LOAD = 0.85;
+  private static final double LEAST_NODES_LOAD = 0.75;
 
   /** And the loop itself must take so much. */
   private static final double LEAST_LOAD = 0.1;
 
-  /** A loop that is apart stays, while it would be worth a thread with this much more load. */
-  private static final double STAYING_FACTOR = 1.25;
+  /**
+   * A loop that is apart stays, while it would be worth a thread with this much more load. It is
+   * small, since the two threads' wake-ups add to their loads too.
+   */
+  private static final double STAYING_FACTOR = 1.1;
 
   /**
    * While a loop is so far behind, no client is read. So its queue is short, and what waits does so

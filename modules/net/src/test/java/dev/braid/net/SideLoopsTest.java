@@ -80,12 +80,12 @@ class SideLoopsTest {
     assertThat(SideLoops.isWorthAThread(0.16, 0.9)).isTrue();
   }
 
-  /** As in a cold start, or a sale that fits. A thread then cost CPU, and shortened no tail. */
+  /** As after a cold start, when it must also come back. */
   @Test
   void aLargeLoopStaysAtHomeWhileTheNodeHasTimeToSpare() {
-    assertThat(SideLoops.isWorthAThread(0.33, 0.78)).isFalse();
-    assertThat(SideLoops.isWorthAThread(0.33, 0.9)).isTrue();
-    assertThat(SideLoops.mayStay(0.3, 0.25)).isFalse();
+    assertThat(SideLoops.isWorthAThread(0.33, 0.6)).isFalse();
+    assertThat(SideLoops.isWorthAThread(0.33, 0.8)).isTrue();
+    assertThat(SideLoops.mayStay(0.25, 0.4)).isFalse();
     assertThat(SideLoops.mayStay(0.3, 0.5)).isTrue();
   }
 
