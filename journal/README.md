@@ -103,6 +103,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [A surge gets what is left](surges.md): a sale that its ledger cannot take waits by itself
 - [A busy ledger](busy-ledgers.md): a sale leaves its lane though no worker is spare, and a worker serves the oldest message first
 - [What makes other keys late at a sale's peak](short-of-cores.md): loops that wait for a core, and nine changes that did not help
+- [When a node's loop gets help](helpers-by-need.md): what fronts and log threads cost a sale on 32 cores, and when they now begin
 - [A producer that puts quiet keys first](quiet-producer.md), and gathers when it is busy: why packing a backlog did not end its pauses
 - [A send with no future](send-listener.md), and a benchmark that keeps its state flat: shorter pauses, and no less CPU
 - [Turns for a surge, in place of a rate](surge-turns.md): a patch that may replace pacing

@@ -5,6 +5,8 @@ With TLS it was 70% busy at 45,000 messages a second, where a broker of the hard
 
 **Decision.** While the node's loop uses over half a core and has many packets to read, clients' sockets move to other loops, which poll, decrypt, cut frames, encrypt and write. The node's loop takes and gives whole frames. Reading ahead by I/O threads is gone.
 
+[Later runs on 32 cores](helpers-by-need.md) changed when they begin and end.
+
 ## The design
 
 - **A socket moves whole,** as the node's loop comes to read it: its TLS engine, its half-read frame and its backlog. The same `NettyConnection` then runs on the front, so there is one way to work a socket. The broker holds an `AcceptedConnection`, which stays.

@@ -5,6 +5,8 @@
 **Decision.** A node with six cores or more gives its logs loops of their own, behind [the boundary](log-boundary.md). **A loop is not a thread:** the node's thread runs it while that has time to spare, and it takes a thread only while it has much to do.
 That halves the work of a busy leader's thread. **The higher ceiling that should follow is barely shown,** since every run shared a crowded machine.
 
+[Later runs on 32 cores](helpers-by-need.md) changed when they begin and end.
+
 ## The design
 
 - **A `SideLoop` has its own tasks and timers,** and moves between threads with them. So no log is closed or copied, and the simulator's late loops cover every order that a move can cause.

@@ -1544,3 +1544,10 @@ A model that wrote none of them read each.
 | `CostlyDialsTest`, `PacedKeyTest`, `StandingQueueTest`, `LateLogsTest`, `Crew` | A helper has a parameter, or is shared | It was not | As strict: the old cases get the same values |
 | `PledgeTest`, `SlowOrderRejoinTest`, `StuckLagTest`, `SlowFailuresTest` | A mark of a known bug is gone | The bug is fixed | Stricter |
 | `TimelinessTest`, `CallTest`, `WindowTest`, `FrontsTest`, `WrongClocksTest`, `ConfirmedRowsTest`, `SplitKeysTest`, `test_client.py` | New cases only | It was not | As strict |
+
+| `ClientLimitsTest.aHungMessageStopsNoOtherKeyOfTwoWorkers` | It is no longer marked, and a worker that stops is started again. Its load, times and assertion are unchanged | No system could pass it while a call cannot be stopped. The fix ends the process, which needs a supervisor | Not yet read |
+
+## When a log takes a thread
+
+`SideLoopsTest` asserted a rule that [was deleted](helpers-by-need.md): that a log with 0.33 of a core leaves a node with 0.55, and that one with 0.3 stays beside 0.25.
+A new case asserts the present rule on both sides of its thresholds. The other assertions are unchanged, and it is no fault test. Its author asked for a second reading.
