@@ -1,7 +1,6 @@
 """Workers in each language that one order kills or hangs, each alone in its group under a supervisor."""
 
 import json
-import shutil
 import subprocess
 import time
 from collections.abc import Callable
@@ -27,7 +26,7 @@ else:
 """
 
 TYPESCRIPT = """
-import { Cluster, Worker } from "./clients/typescript/dist/index.js";
+import { Cluster, Worker } from "braid-client";
 const [address, how] = process.argv.slice(1);
 const handle = async (batch) => {
   if (how !== "sound" && batch.some((it) => it.message.subKey === "bad")) {
@@ -40,15 +39,6 @@ await new Worker(new Cluster(address), "payments", "typescript", handle, options
 """
 
 KINDS = ["java", "threaded", "asyncio", "typescript"]
-
-
-def build_typescript(rig: Rig) -> None:
-    for part in ("clients", "modules/grpc/src/main/protobuf"):
-        shutil.copytree(rig.checkout / part, rig.folder / part, symlinks=True)
-    package = rig.folder / "clients/typescript"
-    built = package / "dist/worker.js"
-    if not built.exists() or any(it.stat().st_mtime > built.stat().st_mtime for it in package.glob("src/*.ts")):
-        rig.run("clients/build", "typescript", seconds=120, env=None)
 
 
 class Supervised:
