@@ -31,7 +31,9 @@ The two longest waits that were traced were mostly elections on the slow disks. 
 
 Budgets ended the collapse. With TLS, the dials that producers can do without now [take turns](../full-size-runs.md#the-run-with-dials-in-turns), and slow leaders no longer draw crowds.
 
-On 90 brokers, relayed sends starved beside direct ones. [That is mended](../fair-senders.md), and the longest write there fell from 28.9 s to 7.9 in one run, and [13.0 in the next](../fair-senders.md#on-90-brokers-again). The full size has not been run since.
+On 90 brokers, relayed sends starved beside direct ones. [That is mended](../fair-senders.md), and the longest write there fell from 28.9 s to 7.9 in one run, and [13.0 in the next](../fair-senders.md#on-90-brokers-again). The full size then had [18 s, and 12.5 outside the sales](../full-size-runs.md#the-run-with-fair-relays).
+
+Stories of slow sends on 90 brokers found [seven ways in which a starved machine stopped a path](../starved-machines.md), and each is mended. Two runs then had 4.9 and 9.1 s outside the sales. The second is not traced, and the full size has not been run since.
 
 ## Cost
 
