@@ -54,6 +54,10 @@ Every run was safe, and none of its 58 million sends failed. Runs 3 and 4 shared
 
 **Run 6's wait is not traced,** since it had no stories. It came after the kill. A node with 63% of its time stolen won an election then, and gave way 0.6 s later; the controller's leader gave way 3 s after that.
 
+## On the merged code
+**The questions,** written before the machines were borrowed: does the merged code, which adds [the changes to pacing and lingering](slight-delays.md), do as well on 90 real brokers? And what does each path that waits over 5 s wait for?
+Neither the simulator nor one machine shows these waits. The plan is one visit of 135 machines: two runs with stories, on seeds 1 and 2, and the skeleton once. Both runs count, whatever they show.
+
 ## What it costs
 - A leader that goes deaf after losing a follower is replaced 2 s later than before, if the lost one has returned meanwhile. With both followers gone, it holds sends for that much longer before it refuses them.
 - A healthy node that falls a second behind gives its log away, and serves a probation.
