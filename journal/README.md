@@ -146,7 +146,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 - [Bugs](bugs), a page for each; and [those of earlier rounds](bugs.md)
 - [Round three](round-three.md): the check, and leads that are left
 - [What changed in 5e4459dc](changes-in-5e4459dc.md), with the bug behind each change
-- [The check, since 5e4459dc](check-since-5e4459dc.md), [on the new data path](check-new-data-path.md), [a rehearsal](check-rehearsal.md), [the last check](last-check.md) before a5a6928b, [the one since](check-since-a5a6928b.md), [the one since fb4bf858](check-since-fb4bf858.md), and [the one before 0.3.0](check-before-0.3.0.md)
+- [The check, since 5e4459dc](check-since-5e4459dc.md), [on the new data path](check-new-data-path.md), [a rehearsal](check-rehearsal.md), [the last check](last-check.md) before a5a6928b, [the one since](check-since-a5a6928b.md), [the one since fb4bf858](check-since-fb4bf858.md), [the one before 0.3.0](check-before-0.3.0.md), and [the one after it](check-after-0.3.0.md)
 - [The work that was refused](refused-work.md) in round two, and what was taken from it
 - [The guards](guards.md): does each test fail without its guard?
 - [The simulation](simulation.md), its [scripted loads](scripted-loads.md), and [swarm testing](swarm.md): why 100,000 seeds missed 13 bugs

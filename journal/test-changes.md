@@ -1539,7 +1539,7 @@ A model that wrote none of them read each.
 
 | Test | What changed | Why the old one was wrong | Second reader |
 | --- | --- | --- | --- |
-| `SideLoopsTest` | A loop of 0.33 in a node of 0.55 no longer takes a thread, and one of 0.3 beside 0.25 no longer stays | They restated a threshold of speed, which was deleted | **Reversed on purpose,** and as strict: the new rule is pinned from both sides. No promise rests on it |
+| `SideLoopsTest` | A loop of 0.33 in a node of 0.55 no longer takes a thread, and one of 0.3 beside 0.25 no longer stays | They restated a threshold of speed, which was deleted | **Reversed on purpose,** and as strict: the new rule is pinned from both sides. Its new case then moved with the threshold, from 0.85 to 0.75, and brackets it a little less closely. No promise rests on it |
 | `RefusingRelayTest` | Its set-up is shared, and delays only what is relayed to the old leader | A new case needs the other ways open | As strict: in the old case the relay leads the successor itself |
 | `CostlyDialsTest`, `PacedKeyTest`, `StandingQueueTest`, `LateLogsTest`, `Crew` | A helper has a parameter, or is shared | It was not | As strict: the old cases get the same values |
 | `PledgeTest`, `SlowOrderRejoinTest`, `StuckLagTest`, `SlowFailuresTest` | A mark of a known bug is gone | The bug is fixed | Stricter |

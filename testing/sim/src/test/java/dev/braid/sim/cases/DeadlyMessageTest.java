@@ -5,6 +5,7 @@ import static dev.braid.protocol.port.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.core.worker.HandlerLimits;
+import dev.braid.knownbugs.KnownBug;
 import dev.braid.protocol.model.DeadLetterPolicy;
 import dev.braid.protocol.model.Delivery;
 import dev.braid.protocol.model.Failure;
@@ -20,6 +21,7 @@ import dev.braid.sim.cluster.SimWorker;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -258,6 +260,26 @@ class DeadlyMessageTest {
     isMended = true;
     shop.run(600);
     assertThat(ledger.hasHandled(bad)).isTrue();
+  }
+
+  /** The release is at fault, so every message kills until that is replaced. */
+  @Test
+  @KnownBug(value = "mended-deploy-waits-out-its-pauses", failure = "20 s after the mend")
+  void aMendedReleaseIsSoonSentWhatABrokenOneDiedOn() {
+    open(1);
+    var _ = dying(2, SimWorker.ONE_AT_A_TIME);
+    List<Sent> sends =
+        IntStream.range(0, 8)
+            .mapToObj(i -> shop.producers.getFirst().send("shop" + i, "bad"))
+            .toList();
+    shop.run(600);
+    isMended = true;
+    shop.run(20);
+    long waiting = sends.stream().filter(it -> !ledger.hasHandled(it)).count();
+    shop.run(480);
+
+    assertThat(sends).as("once the longest pause has passed").allMatch(ledger::hasHandled);
+    assertThat(waiting).as("unhandled 20 s after the mend").isZero();
   }
 
   /** With nothing to restart them, the others are all that the group has. */
