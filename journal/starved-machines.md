@@ -1,7 +1,7 @@
 # Starved machines
 
 **Decision.** A narrow window lets out a full frame. A leader that has lost one follower waits longer for the other. A node whose clients go unread gives way. A producer does not take its own lateness for its nodes'.
-**That does not yet keep the 5 s.** In two runs of the result, the longest write outside the sales took 4.9 and 9.1 s.
+**That does not yet keep the 5 s.** In two runs of the result, the longest write outside the sales took 4.9 and 9.1 s. In two of [the merged code](#on-the-merged-code), it took 5.2 and 6.4 s.
 
 ## The problem
 In `hard-cases-90` most of the cluster recovered from a lost zone, while a few paths stood still, and a write outside the sales [waited 12.5 s](fair-senders.md#on-90-brokers-again). Neither the simulator nor one machine had shown that.
@@ -58,6 +58,39 @@ Every run was safe, and none of its 58 million sends failed. Runs 3 and 4 shared
 **The questions,** written before the machines were borrowed: does the merged code, which adds [the changes to pacing and lingering](slight-delays.md), do as well on 90 real brokers? And what does each path that waits over 5 s wait for?
 Neither the simulator nor one machine shows these waits. The plan is one visit of 135 machines: two runs with stories, on seeds 1 and 2, and the skeleton once. Both runs count, whatever they show.
 
+**Both missed.** Each was safe, with no failed send of 58 million. The code was ce10c9dd with [the stories](trials/starved-machines/stories-merged.patch), and the visit cost 90 core-hours.
+
+| | [run 7](trials/starved-machines/run-7.txt), seed 1 | [run 8](trials/starved-machines/run-8.txt), seed 2 | the skeleton, after both |
+| --- | ---: | ---: | ---: |
+| **longest write outside the sales,** s | **5.2** | **6.4** | |
+| longest of any key, s | 7.2 | 9.9 | |
+| other keys' p99 in a typical second, ms | 232 | 432 | 101 |
+| … in the worst second | 3,703 | 5,603 | 235 |
+| CPU stolen in the warm-up, %: the median broker; the worst load machine | 5.1; 44 | 2.7; 62 | |
+| the generator's lag at p99, which should be under 5 ms | 6.0 | 8.8 | |
+
+The longest writes outside the sales lie between those of runs 5 and 6. Those had other machines, so this shows neither a gain nor a loss from the merge. Run 8's typical p99 is the worst since run 1.
+
+### What the waits were for
+Stories are a sample, and count from when the producer took a send, not from when it was due. **They missed each run's longest write:** outside the sales they reach 4.7 and 5.7 s, and in them 6.3 and 8.7.
+All [145 of over 5 s](trials/starved-machines/stories-7-and-8.txt) began within 7 s of the kill, and none in the cold start. Times below count from the kill.
+
+| run | stories over 5 s | what they waited for |
+| --- | --- | --- |
+| 7 | none outside the sales; the three longest had 4.0 to 4.7 s | Node 37 won a second log at 0.2 s. Its loop was full for about 5 s, and its clients went unread for up to 1.7 s. At 0.4 s the controller dealt one of its logs to node 74, **which had just been killed.** The next deal came at 5.9 s |
+| 7 | 3 of a sale | Node 69 won a second log, and its loop filled. The sends were paced, behind narrow windows, until their lanes were split |
+| 8 | 15 outside the sales, and 98 of a sale | Node 29 won log 82, which had lanes of a sale, beside its own. Its loop filled, and it gave way at 3.6 s. Node 30 then refused some of the sale as overloaded, and began to split it at 5.8 s |
+| 8 | 10 outside the sales | Node 32 won log 16, and gave way at 1.5 s to node 33, which was 94% busy already. That loop stayed full until lanes and its other log left it, at about 4.5 s |
+| 8 | 5 outside the sales | Four other logs were handed over, 2 to 4 s after the kill |
+| 8 | 14 of a sale | Paced sends behind narrow windows, all on the starved load machine |
+
+- **These leaders were not starved.** At most 9% of their time was stolen, and a sixth to a third of each machine was idle. One loop was full.
+- **A node that leads two logs never gives way,** lest it pass them round (`Broker`). After a lost zone, that is about half of the survivors. Nodes 29 and 32 gave way only once the controller had dealt their other logs away.
+- **All 30 stories outside the sales came from one load machine,** with over half of its time stolen. The other 44 had up to 4.6 s. Each of the 30 crossed a hand-over, most of them after an election.
+  That machine took a median of 420 ms from hearing of a new leader to sending to it, against 160 ms on all but the four slowest. We infer that this is a turn of its loop.
+
+So no step took 5 s. A path waited for a dead leader to be found out, a full successor, a hand-over and often a seal, one after another.
+
 ## What it costs
 - A leader that goes deaf after losing a follower is replaced 2 s later than before, if the lost one has returned meanwhile. With both followers gone, it holds sends for that much longer before it refuses them.
 - A healthy node that falls a second behind gives its log away, and serves a probation.
@@ -68,7 +101,10 @@ That half a second unread marks a starved node. In run 3's cold start 33 nodes g
 [The earlier leads](fair-senders.md#what-is-left) were the order of tokens, and a relay's queue. Neither showed: late sends asked often, and were told that the way was sound. Relays reported long queues mostly for the three starved nodes.
 
 ## What is left
-- Run with stories every time. The two runs that missed had none, and taught least.
+- Run with stories every time, and have them keep each producer's longest. Runs 3 and 6 had none, and those of runs 7 and 8 missed the longest write.
+- A node that drowns under two logs waits for the controller, which took up to 5.9 s. It could hand one on by itself, to a follower that has room. That is not built.
+- The controller can deal a log to a node that has just died. In run 7, the full node then waited 5.5 s for another deal.
+- A leader can give way to a follower that is as full as itself.
 - A starved node can still win an election, and relay for a thousand producers. A producer leaves a slow relay only if three nodes are behind it, which no district of 90 brokers has.
 - In run 3's cold start, deliveries waited longer than writes, and nobody has traced them.
 - In run 2, the sales' own longest waits were all of paced sends.

@@ -33,7 +33,10 @@ Budgets ended the collapse. With TLS, the dials that producers can do without no
 
 On 90 brokers, relayed sends starved beside direct ones. [That is mended](../fair-senders.md), and the longest write there fell from 28.9 s to 7.9 in one run, and [13.0 in the next](../fair-senders.md#on-90-brokers-again). The full size then had [18 s, and 12.5 outside the sales](../full-size-runs.md#the-run-with-fair-relays).
 
-Stories of slow sends on 90 brokers found [seven ways in which a starved machine stopped a path](../starved-machines.md), and each is mended. Two runs then had 4.9 and 9.1 s outside the sales. The second is not traced, and the full size has not been run since.
+Stories of slow sends on 90 brokers found [seven ways in which a starved machine stopped a path](../starved-machines.md), and each is mended. Two runs then had 4.9 and 9.1 s outside the sales. The second is not traced.
+
+With the later changes to pacing, two more runs had [5.2 and 6.4 s](../starved-machines.md#on-the-merged-code), and 7.2 and 9.9 s in the sales. Most of the recorded waits were for a survivor that won a second log and filled its loop, and then for the hand-over or seal that relieved it.
+Those outside the sales that passed 5 s were all on a load machine with over half of its time stolen. None of that is mended, and the full size has not been run since.
 
 ## Cost
 
@@ -42,4 +45,4 @@ With TLS, a frozen relay is replaced after 3 s, and not 1. Sends go by other rel
 ## Test
 
 Cannot be tested: it takes 300 brokers, 20,000 producers and 1.5 million messages a second, on some 400 machines. `workloads/tallyway.yaml` is that run, and [the manual](../../docs/performance.md#on-300-brokers) has its figures.
-A smaller test would have to model a cause, and those that remain are untraced. The simulator has no TLS handshakes, and did not show the waits on 96 nodes. On one machine the run would fail for want of CPU, with or without this bug.
+A smaller test would have to model a cause. Those on 90 brokers are traced in part, and none has been reproduced on one machine. The simulator has no TLS handshakes, and did not show the waits on 96 nodes. On one machine the run would fail for want of CPU, with or without this bug.
