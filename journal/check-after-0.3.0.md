@@ -18,6 +18,7 @@ Two ran at a time, on four cores each, while simulations filled the rest of the 
 | `announced:restless` | 3.0 s | B16 |
 
 `twelve` had twelve nodes and a build on four cores. Both printed examples were a hot key's sends, and the machine stalled for nearly all of their waits. It has [missed so before](bugs/check-misses-its-times.md).
+It was then played once more, with its four cores to itself. No promise broke, and the longest wait in a fault was 3.7 s. That run is not in the counts, and 0.3.0's earlier code was not played beside it.
 It was not repeated, so **this check does not clear the new rules for slow nodes.** Play it on quiet cores, in turn with 437435f5.
 
 ## Found by reading
