@@ -312,14 +312,18 @@ public final class Fence {
         .anyMatch(replica -> replica.node() == node);
   }
 
-  /** Whether the message is from a new disk that the controller's log may need in order to open. */
+  /**
+   * Whether the message is from a new disk that the controller's log may need in order to open. One
+   * whose inquiry a vouch has ended asks for nothing but votes.
+   */
   boolean asksForPromise(PeerMessage.Introduce sender, PeerMessage message) {
     return !controllerAnswers
         && !isStranger(sender)
         && message instanceof PeerMessage.OfLog it
         && it.log() == Ids.CONTROLLER_LOG
         && (it.message() instanceof LogMessage.Inquire
-            || it.message() instanceof LogMessage.Testimony)
+            || it.message() instanceof LogMessage.Testimony
+            || it.message() instanceof LogMessage.RequestVote)
         && sender.clusterId() == clusterId()
         && sender.incarnation() > incarnationOf(sender.node().id());
   }
