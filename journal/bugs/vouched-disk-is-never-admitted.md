@@ -17,7 +17,8 @@ So the second vouch ended the inquiry before it had been heard. The disk then on
 ## Fix
 
 A request for a vote in the controller's log asks for a promise too. It gives a disk nothing that an inquiry would not, and the other conditions stay.
-Its author is the only one to have read it, and it has not been tried on real processes.
+A second reader, a model, found no sequence that the old code could not reach, but one wider window. A twin that has been vouched for, and has a higher incarnation, now asks whenever it campaigns. It can so displace a sound disk that is out of reach while no controller answers.
+Seeds 1 to 3,000 pass with it. It has not been tried on real processes.
 
 ## Test
 
