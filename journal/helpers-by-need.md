@@ -5,7 +5,7 @@
 **Decision.** Sockets move to fronts 64 in 20 ms at most. Without TLS they move only from a loop that has used 0.9 of a core for a while. They come back under 8,000 reads a second, and not 5,000.
 A log takes a thread once the node's uses 0.75. And an I/O thread takes 160 sockets' answers at once, and not 48.
 
-**That removes the spike as a sale begins, and four fifths of the extra CPU. The sale still costs 3% more than on 0.2.0, and is not shown to stay under 50 ms.** The last threshold, 0.75, has not been timed on 32 cores.
+**That removes one cause of the spike as a sale begins, and four fifths of the extra CPU. The sale still costs 3% more than on 0.2.0, and is not shown to stay under 50 ms.** The last threshold, 0.75, has not been timed on 32 cores.
 
 ## Method
 
@@ -82,3 +82,7 @@ These ran before the changes to pacing. Each is one shortened run, but for `stea
 - That side loops cost something at home. On five cores the loops took 1.16 with them, and 1.18 on 0.2.0.
 - That help should come as late as possible. A loop that is already full pays for the move with its tail.
 - That a long peak makes a better trial. After about 50 s of it the disk slowed, and a sync took 190 ms.
+
+## On the merged code
+
+**The ramp's first second can still spike.** In one of [three whole sales](../docs/performance.md#a-flash-sale) it had 115 ms, with 0.4% stolen, and no other second was over 30. Its slow messages waited mostly in the network stage, which includes a socket's wait to be read. That was not traced.

@@ -18,3 +18,15 @@ Not run: the second and third seeds of the harder loads, `dense-sale` at its ful
 
 3,500 ran, of the 10,000 that were planned, and none failed: 1,000 from 61,000,000 on cefe6913, and 2,500 from 62,000,000 on 71ff25fb.
 457 needed an operator for [restart-beside-an-outage](bugs/restart-beside-an-outage.md), and 4 for [disk-lost-at-founding](bugs/disk-lost-at-founding.md). The slow classes that CI leaves out were not run.
+
+## After the changes to threads and pacing
+
+[The manual](../docs/performance.md) now has three runs of 56821784 and two of 0.2.0, in turn on 32 idle cores, and one of `oversized-sale`, which had given 463 ms and a write of 12.5 s. There was no time for 0.2.0's third run, or for the other loads.
+These were its rows for 71ff25fb:
+
+| target | producers | others | hot | longest write | brokers' CPU | clients' CPU | a broker's MB | stolen |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Braid 0.3.0 | 2,000 | **485**; **139**; **97** | 2,212; 367; 264 | **5,105**; 1,534; 1,552 | 44 to 48 | 47 to 49 | 576 | 17%; 2.9%; 2.2% |
+| Braid 0.2.0 | 2,000 | **52**; **57**; 29 | 408; 227; 37 | 2,125; 1,088; 55 | 38 to 41 | 46 to 47 | 565 | 3.0%; 1.8%; 0.9% |
+
+Two more pairs of those builds gave 94 and 74 ms, against 37 and 71.
